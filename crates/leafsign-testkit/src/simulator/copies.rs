@@ -76,10 +76,7 @@ impl World {
             }
             NodeId::Store(index) => {
                 self.replace_objects(index, self.snapshots[snapshot].stores[index].clone());
-                self.checker.stores.record_rollback(&self.stores[index]);
-                let causes = &mut self.checker.causes;
-                (causes.are_stores_lost, causes.store_rollback_ms) = (true, Some(self.now_ms));
-                causes.has_damaged_majority = true;
+                self.record_store_rollback(index, false);
             }
             NodeId::Replica(slot) | NodeId::ReplicaCopy(slot) => {
                 let seed = self.rng.u64(..);
@@ -99,16 +96,32 @@ impl World {
             return;
         }
         self.checker.count_event("single_store_rollbacks");
-        let were_stores_lost = self.checker.causes.are_stores_lost;
-        for node in nodes.into_iter().chain([NodeId::Store(ROLLED_BACK_STORE_INDEX)]) {
-            self.restore_disk(node, snapshot);
-        }
-        let mut objects = self.stores[ROLLED_BACK_STORE_INDEX].objects.clone();
+        nodes.into_iter().for_each(|node| self.restore_disk(node, snapshot));
+        let mut objects = self.snapshots[snapshot].stores[ROLLED_BACK_STORE_INDEX].clone();
         objects.retain(|name, _| has_record || *name != ObjectName::Record);
         self.replace_objects(ROLLED_BACK_STORE_INDEX, objects);
-        let are_stores_lost = were_stores_lost || self.find_live_store_set().is_none();
+        self.record_store_rollback(ROLLED_BACK_STORE_INDEX, true);
+    }
+
+    /// Call it when a duplicated request has created an object of an emptied store a second time.
+    pub(super) fn record_recreated_object(&mut self, store_index: usize) {
+        self.checker.count_event("recreated_objects");
+        let causes = self.checker.causes;
+        let is_tolerated = !self.checker.stores.has_held_most_heads(store_index)
+            && (causes.is_rollback_tolerated || causes.store_rollback_ms.is_none());
+        self.checker.stores.reload_store(self.now_ms, store_index, &self.stores[store_index]);
+        self.record_store_rollback(store_index, is_tolerated);
+    }
+
+    fn record_store_rollback(&mut self, store_index: usize, is_tolerated: bool) {
+        self.checker.stores.record_rollback(&self.stores[store_index]);
+        let are_stores_lost = !is_tolerated || self.find_live_store_set().is_none();
         let causes = &mut self.checker.causes;
-        (causes.are_stores_lost, causes.is_rollback_tolerated) = (are_stores_lost, true);
+        causes.are_stores_lost |= are_stores_lost;
+        (causes.store_rollback_ms, causes.is_rollback_tolerated) =
+            (Some(self.now_ms), is_tolerated);
+        causes.rolled_back_generation = Some(causes.highest_generation);
+        causes.has_damaged_majority = true;
     }
 
     pub(super) fn revert_memory(
@@ -174,7 +187,8 @@ impl World {
         }
         let (slots, source, end_ms) =
             (copies.slots.clone(), copies.source, self.now_ms + copies.duration_ms);
-        (self.split, self.may_have_lost_majority) = (Some(Split { copies, end_ms }), true);
+        (self.split, self.may_have_lost_majority) =
+            (Some(Split { copies, end_ms, store_set: None }), true);
         for slot in slots {
             let (node, original) =
                 (NodeId::ReplicaCopy(slot), self.get_replica(NodeId::Replica(slot)));
@@ -204,8 +218,12 @@ impl World {
 
     /// Leaves one machine per slot. It lacks what the other one has acknowledged.
     pub(super) fn end_split(&mut self) {
-        let Some(Split { copies, .. }) = self.split.take() else { return };
+        let Some(Split { copies, store_set, .. }) = self.split.take() else { return };
         tracing::warn!(copies.replaces_originals, "the split ends");
+        self.checker.causes.has_second_cluster = false;
+        if let Some(store_set) = store_set.filter(|_| copies.replaces_originals) {
+            self.configure_stores(store_set);
+        }
         for slot in copies.slots {
             let copy = self
                 .replicas

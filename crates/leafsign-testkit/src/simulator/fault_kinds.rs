@@ -79,8 +79,6 @@ pub enum Fault {
     /// Gives every machine a configuration with this set of stores, and runs `move-stores` until it
     /// has finished.
     MoveStores(usize),
-    /// Like `MoveStores`, with `--stores-lost` on the first command, whether or not they are.
-    ForceMove(usize),
     /// Gives each replica's next process the configuration from before the latest move.
     RevertConfiguration,
     /// Copies the disk and the memory of every node, and every store.
@@ -118,6 +116,9 @@ pub enum Fault {
     },
     /// Runs copies of replicas beside them: live clones, or a restore drill.
     RunCopies(Copies),
+    /// Like `RunCopies` of every replica from a backup, but on other stores, as after a disaster that
+    /// the first cluster has survived.
+    RunSecondCluster(SecondCluster),
     /// Runs a copy of a signer beside it.
     CloneSigner {
         index: usize,
@@ -189,6 +190,14 @@ pub struct Copies {
     pub joined_nodes: Option<Vec<NodeId>>,
     pub duration_ms: u64,
     /// Whether the copies then replace their originals, instead of being removed.
+    pub replaces_originals: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct SecondCluster {
+    pub backup: usize,
+    pub store_set: usize,
+    pub duration_ms: u64,
     pub replaces_originals: bool,
 }
 

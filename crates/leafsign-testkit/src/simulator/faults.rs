@@ -57,8 +57,6 @@ impl World {
                     BandwidthLimit { bytes_per_ms, until_ms: now_ms + duration_ms };
             }
             Fault::SetClocks { nodes, offset_ms, duration_ms } => {
-                let max_offset_ms = &mut self.checker.causes.max_clock_offset_ms;
-                *max_offset_ms = offset_ms.unsigned_abs().max(*max_offset_ms);
                 nodes
                     .into_iter()
                     .for_each(|node| self.set_wall_clock(node, offset_ms, now_ms + duration_ms));
@@ -84,8 +82,7 @@ impl World {
                     self.record_store_failure(index, degradation.until_ms);
                 }
             }
-            Fault::MoveStores(store_set) => self.start_move(store_set, false),
-            Fault::ForceMove(store_set) => self.start_move(store_set, true),
+            Fault::MoveStores(store_set) => self.start_move(store_set),
             Fault::RevertConfiguration => self.revert_configuration(),
             Fault::TakeSnapshot => self.take_snapshot(),
             Fault::RestoreDisks { nodes, snapshot } => {
@@ -114,6 +111,7 @@ impl World {
                 self.checker.copied_slots.extend(&copies.slots);
                 self.start_split(copies)
             }
+            Fault::RunSecondCluster(cluster) => self.start_second_cluster(cluster),
             Fault::CloneSigner { index, shares_connection } => {
                 self.clone_signer(index, shares_connection)
             }

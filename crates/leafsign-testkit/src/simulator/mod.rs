@@ -9,7 +9,7 @@
 //! | `world`, `step` | the machines; advances time, and moves packets between them |
 //! | `replica`, `workers`, `signer`, `store`, `network`, `clock` | the machines and their links |
 //! | `call`, `workload`, `client_state`, `operator_state`, `fault_kinds`, `snapshot` | the other state that `World` holds |
-//! | `client`, `operator`, `store_operator` | what the retrying client and the operator do |
+//! | `client`, `operator`, `store_operator`, `generations` | what the retrying client and the operator do |
 //! | `latency` | regions, and the latency of requests in simulated time |
 //! | `faults`, `copies`, `schedule` | each fault, and the random choice among them |
 //! | `checker`, `durability`, `progress`, `history` | the checks, and the history that they read |
@@ -26,6 +26,7 @@ mod durability;
 mod exemption_tests;
 mod fault_kinds;
 mod faults;
+mod generations;
 mod history;
 mod latency;
 mod network;
@@ -55,13 +56,14 @@ use rayon::prelude::*;
 pub use self::call::{ADMIN_TOKEN, Answer, Request};
 pub use self::client_state::CallResult;
 pub use self::fault_kinds::{
-    AlteredState, Copies, CopySource, Damage, Fault, StalledWorkers, Stop,
+    AlteredState, Copies, CopySource, Damage, Fault, SecondCluster, StalledWorkers, Stop,
 };
 pub use self::network::{Cut, NodeId, Noise};
 pub use self::report::{Property, Report, SimulationSummary, Violation};
 use self::schedule::Schedule;
 pub use self::settings::{Build, Settings};
 pub use self::store::StoreDegradation;
+pub use self::store_operator::create_refill_request;
 pub use self::trace::start_log;
 pub use self::workload::{MAIN_KEY, TEAM, create_key_request, create_quota_update};
 pub use self::world::World;

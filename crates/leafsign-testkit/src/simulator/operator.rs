@@ -1,4 +1,4 @@
-//! An operator who uses the operator protocol, and keeps backups and receipts.
+//! An operator who uses the operator protocol, and keeps backups.
 //!
 //! While the stores are intact no answer may reuse a leaf, so a careless operator gives random ones.
 
@@ -12,7 +12,6 @@ use leafsign_protocol::operator::{
 use leafsign_protocol::{Address, Appended, ConnectionId, Slot, encode};
 
 use super::call::{ADMIN_TOKEN, Answer, Request};
-use super::clock::Clock;
 use super::fault_kinds::Fault;
 use super::network::NodeId;
 use super::operator_state::{Reply, open_backup};
@@ -28,6 +27,8 @@ const SETUP_TIMEOUT_MS: u64 = 10_000;
 const RETRY_TIMEOUT_MS: u64 = 9_000;
 const RETRY_INTERVAL_MS: u64 = 200;
 const MAX_BACKUP_COUNT: usize = 8;
+/// Leaves numbers for the recoveries that are needed.
+const MAX_CARELESS_GENERATION: u8 = 12;
 
 impl World {
     /// Sends later commands to the copies' side of a split, or to the originals'.
@@ -82,18 +83,12 @@ impl World {
 
     /// Returns the arguments of `recover --restored` that are true.
     pub fn create_restore_request(&self) -> RestoreRequest {
-        RestoreRequest {
-            stores: if self.checker.causes.are_stores_lost {
-                StoresAssertion::Lost
-            } else if self.checker.causes.is_rollback_tolerated {
-                StoresAssertion::Unstated
-            } else {
-                StoresAssertion::Intact
-            },
-            earlier_receipt: self.operator.receipts.last().cloned(),
-            no_earlier_restore: self.operator.receipts.is_empty(),
-            ..RestoreRequest::default()
-        }
+        let stores = match self.checker.causes {
+            causes if causes.are_stores_lost => return self.create_generation_request(),
+            causes if causes.is_rollback_tolerated => StoresAssertion::Unstated,
+            _ => StoresAssertion::Intact,
+        };
+        RestoreRequest { stores, ..RestoreRequest::default() }
     }
 
     /// Runs `recover --restored`, and returns its plan once the new epoch serves.
@@ -112,7 +107,7 @@ impl World {
             .map(|_| plan))
     }
 
-    /// Runs a restore up to the claim of the stores, saves its receipt, and returns who replied.
+    /// Runs a restore up to the claim of the stores, and returns who replied.
     pub fn prepare_restore(
         &mut self,
         mut request: RestoreRequest,
@@ -122,8 +117,6 @@ impl World {
         }
         let causes = &mut self.checker.causes;
         (causes.may_fork, self.operator.has_unfinished_restore) = (true, true);
-        causes.has_asserted_store_loss |= request.stores == StoresAssertion::Lost;
-        causes.pending_time_skip_count += u64::from(request.stores == StoresAssertion::Lost);
         let (coordinator, reply) = self.call_accepting_losses(|accepted_key_losses| {
             OperatorRequest::PrepareRestore(RestoreRequest {
                 accepted_key_losses,
@@ -134,7 +127,6 @@ impl World {
             let OperatorReply::RecoveryPlan(plan) = reply else {
                 panic!("a prepared restore has no plan: {reply:?}")
             };
-            self.operator.receipts.push(plan.receipt.clone().expect("a restore has a receipt"));
             (coordinator, *plan)
         }))
     }
@@ -160,15 +152,18 @@ impl World {
     pub fn call_replica(
         &mut self,
         slot: Slot,
-        mut request: OperatorRequest,
+        request: OperatorRequest,
     ) -> Result<Reply, Violation> {
         let find_process_id = |world: &Self| {
             Some(world.replicas[&world.find_operated_replica(slot)?].process.as_ref()?.id)
         };
         let unavailable = OperatorError::Unavailable(format!("{slot} does not answer"));
         let Some(process_id) = find_process_id(self) else { return Ok(Err(unavailable)) };
-        if let OperatorRequest::PrepareRestore(restore) = &mut request {
-            restore.operator_wall_time_ms = Clock::default().get_wall_time_ms(self.now_ms);
+        if let OperatorRequest::PrepareRestore(restore) = &request
+            && restore.stores == StoresAssertion::Lost
+            && let Err(error) = self.record_generation_request(slot, restore.generation.0)
+        {
+            return Ok(Err(error));
         }
         let description = format!("{:.70}", format!("{request:?}"));
         self.send_to_replica(slot, request);
@@ -176,6 +171,8 @@ impl World {
             world.operator.reply.is_some() || find_process_id(world) != Some(process_id)
         })?;
         let reply = self.operator.reply.take().unwrap_or(Err(unavailable));
+        self.operator.needs_upgrade |= matches!(reply, Err(OperatorError::Refused(_)))
+            && !self.list_outdated_slots().is_empty();
         tracing::info!(%slot, self.operator.works_on_copies, error = ?reply.as_ref().err(), "operator: {description}");
         Ok(reply)
     }
@@ -206,16 +203,26 @@ impl World {
     /// Does what an operator would do now, during the faults.
     pub(super) fn take_operator_turn(&mut self) -> Result<(), Violation> {
         self.operator.works_on_copies = self.rng.bool();
-        self.repair_stores()?;
+        let second_store_set = self.find_second_store_set();
+        if second_store_set.is_none() {
+            self.repair_stores()?;
+        }
         if self.find_seal().is_some() {
-            return match self.operator.is_careless && self.rng.u8(..4) > 0 {
-                true => self.recover_carelessly(),
-                false => self.recover_ledger(true),
+            return match second_store_set {
+                Some(store_set) if self.operator.works_on_copies => {
+                    self.recover_second_cluster(store_set)
+                }
+                Some(_) => Ok(()),
+                None if self.operator.is_careless && self.rng.u8(..4) > 0 => {
+                    self.recover_carelessly()
+                }
+                None => self.recover_ledger(true),
             };
         }
         if std::mem::take(&mut self.operator.are_teams_suspended) {
             let request = AdminRequest::SetTeamSuspended { name: None, is_suspended: false };
             self.send_request(0, Request::Admin(request));
+            self.order_later_key();
         }
         if self.operator.backups.len() < MAX_BACKUP_COUNT && self.rng.u8(..3) == 0 {
             self.take_backup()?;
@@ -231,48 +238,62 @@ impl World {
         }
         self.operator.is_asserting = !self.operator.is_careless;
         let causes = self.checker.causes;
-        let needs_refill = (causes.are_stores_lost && causes.has_damaged_stores)
-            || self.find_seal().is_some_and(|advice| advice.contains("refill-stores"));
-        let reply = match needs_refill {
-            true => self.refill_lost_stores()?,
-            false if causes.is_rollback_tolerated => {
-                Err(OperatorError::Refused("--nothing-lost is false after a rollback".into()))
-            }
-            false => self.recover_nothing_lost()?,
-        };
-        let is_refused = matches!(reply, Err(OperatorError::Refused(_)));
+        // `--nothing-lost` is false after any rollback.
+        let is_refused = causes.are_stores_lost
+            || causes.is_rollback_tolerated
+            || matches!(self.recover_nothing_lost()?, Err(OperatorError::Refused(_)));
         if is_refused && may_restore && self.configure_live_stores() && self.provide_history() {
             let request = self.create_restore_request();
-            // After one `--stores-lost`, the record covers only that restore's descendants.
+            let needs_generation = match self.restore_or_interrupt(request)? {
+                Some(OperatorError::Refused(cause)) => {
+                    cause.contains("--generation")
+                        || (causes.is_rollback_tolerated && cause.contains("--stores-intact"))
+                }
+                _ => false,
+            };
+            // A generation can be interrupted, or leave data that is later than the live stores.
             let causes = self.checker.causes;
-            if let Err(OperatorError::Refused(cause)) = self.recover_restored(request.clone())?
-                && (cause.contains("--stores-lost")
-                    || (causes.is_rollback_tolerated && cause.contains("--stores-intact")))
-                && (causes.has_asserted_store_loss
-                    || causes.has_damaged_majority
-                    || self.is_forced_move_unfilled())
-            {
-                self.recover_restored(RestoreRequest { stores: StoresAssertion::Lost, ..request })?
-                    .ok();
+            if needs_generation && (causes.has_damaged_majority || causes.highest_generation > 0) {
+                self.restore_or_interrupt(self.create_generation_request())?;
             }
         }
         self.operator.is_asserting = false;
         Ok(())
     }
 
-    /// Restarts every replica of an earlier release on this one. After a memory revert, a process can be
-    /// older than the installed build.
-    pub fn finish_upgrade(&mut self) {
-        for slot in self.list_slots() {
-            let replica = self.get_replica(NodeId::Replica(slot));
-            let (build, process) = (replica.build, replica.process.as_ref());
-            if build.max_cluster_version < CLUSTER_VERSION
-                || process.is_some_and(|it| it.memory.config.max_cluster_version < CLUSTER_VERSION)
-            {
-                let build = Build { max_cluster_version: CLUSTER_VERSION, ..build };
-                self.inject_fault(Fault::InstallBuild { slot, build });
-            }
+    /// Returns the error of a restore. During the faults, some end after their claims.
+    fn restore_or_interrupt(
+        &mut self,
+        request: RestoreRequest,
+    ) -> Result<Option<OperatorError>, Violation> {
+        if self.schedule.is_none() || self.rng.u8(..6) > 0 {
+            return Ok(self.recover_restored(request)?.err());
         }
+        let is_generation = request.stores == StoresAssertion::Lost;
+        let error = self.prepare_restore(request)?.err();
+        if is_generation && error.is_none() {
+            self.checker.count_event("interrupted_generations");
+        }
+        Ok(error)
+    }
+
+    /// Restarts every replica of an earlier release on this one.
+    pub fn finish_upgrade(&mut self) {
+        for slot in self.list_outdated_slots() {
+            let build = self.get_replica(NodeId::Replica(slot)).build;
+            let build = Build { max_cluster_version: CLUSTER_VERSION, ..build };
+            self.inject_fault(Fault::InstallBuild { slot, build });
+        }
+    }
+
+    /// After a memory revert, a process can be older than the installed build.
+    fn list_outdated_slots(&self) -> Vec<Slot> {
+        let is_outdated = |slot: &Slot| {
+            let replica = &self.replicas[&NodeId::Replica(*slot)];
+            let version = replica.process.as_ref().map(|it| it.memory.config.max_cluster_version);
+            replica.build.max_cluster_version.min(version.unwrap_or(u32::MAX)) < CLUSTER_VERSION
+        };
+        self.list_slots().into_iter().filter(is_outdated).collect()
     }
 
     /// Notes a committed restore, after which any replica may discard its history.
@@ -283,45 +304,32 @@ impl World {
         }
     }
 
-    /// Gives a random answer: false assertions, a stale receipt, or a restore that is never finished.
+    /// Gives a random answer: false assertions, a generation that is not needed, or a restore that is
+    /// never finished.
     fn recover_carelessly(&mut self) -> Result<(), Violation> {
         self.checker.count_event("careless_recoveries");
-        if self.is_live_set_configured() && self.rng.u8(..5) == 0 {
-            self.checker.count_event("careless_refills");
-            self.checker.causes.has_false_refill = true;
-            let request = OperatorRequest::RefillStores {
-                are_stores_lost: true,
-                old_stores: Default::default(),
-            };
-            return self.call_coordinator(request).map(drop);
-        }
         let take_over = self.rng.bool();
         if self.rng.u8(..3) == 0 || !self.provide_history() {
             return self.confirm_nothing_lost(take_over).map(drop);
         }
         use StoresAssertion::{Intact, Lost, Unstated};
-        let earlier_receipt =
-            self.rng.choice(&self.operator.receipts).filter(|_| self.rng.bool()).cloned();
-        // With other stores in the configuration, `--stores-lost` would be the operator's word alone.
-        let has_live_stores = self.is_live_set_configured();
-        let request = RestoreRequest {
-            stores: choose(
-                &mut self.rng,
-                &[Unstated, Intact, Intact, Intact, if has_live_stores { Lost } else { Intact }],
-            ),
-            take_over,
-            no_earlier_restore: earlier_receipt.is_none(),
-            earlier_receipt,
-            stopped_at_ms: self
-                .rng
-                .bool()
-                .then(|| Clock::default().get_wall_time_ms(self.rng.u64(..self.now_ms))),
-            ..RestoreRequest::default()
+        let mut request = match choose(&mut self.rng, &[Unstated, Intact, Intact, Intact, Lost]) {
+            Lost if self.checker.causes.highest_generation < MAX_CARELESS_GENERATION => {
+                self.create_generation_request()
+            }
+            Lost => return Ok(()),
+            stores => RestoreRequest { stores, ..RestoreRequest::default() },
         };
-        match self.rng.u8(..6) {
-            0 => self.prepare_restore(request).map(drop),
-            _ => self.recover_restored(request).map(drop),
+        if request.stores == Lost {
+            // A number that is too high is safe. Intact stores refuse the latest one, if it is used.
+            let latest = self.checker.causes.highest_generation.max(1);
+            let (next, is_intact) = (request.generation.0, !self.checker.causes.has_damaged_stores);
+            request.generation.0 = choose(
+                &mut self.rng,
+                &[next, next, next + 1, if is_intact { latest } else { next }],
+            );
         }
+        self.restore_or_interrupt(RestoreRequest { take_over, ..request }).map(drop)
     }
 
     /// Returns whether a replica has a history with the main key. If none has, it puts a backup in place.
@@ -383,11 +391,7 @@ impl World {
                     self.run_for(RETRY_INTERVAL_MS)?;
                     self.choose_running_slot()
                 }
-                reply => {
-                    self.operator.needs_upgrade |= matches!(&reply, Err(OperatorError::Refused(cause))
-                        if cause.contains("Restart every replica on this release"));
-                    return Ok((slot, reply));
-                }
+                reply => return Ok((slot, reply)),
             };
         }
     }

@@ -1,11 +1,12 @@
-//! What the operator keeps between commands: backups, receipts and the awaited reply.
+//! What the operator keeps between commands: backups, the numbers of generations, and the awaited reply.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use leafsign_ledger::backup::Backup;
 use leafsign_ledger::storage::MemoryFileSystem;
 use leafsign_protocol::decode;
-use leafsign_protocol::operator::{OperatorError, OperatorReply, OperatorReplyFrame, Receipt};
+use leafsign_protocol::operator::{OperatorError, OperatorReply, OperatorReplyFrame};
 
 /// The reply to a command; a lost process makes it `Unavailable`.
 pub type Reply = Result<OperatorReply, OperatorError>;
@@ -21,7 +22,7 @@ pub struct Operator {
     pub works_on_copies: bool,
     /// Set while a command with a true assertion runs; nothing is rolled back meanwhile.
     pub is_asserting: bool,
-    /// A recovery was refused because a replica runs an earlier release.
+    /// A command was refused while a replica runs an earlier release.
     pub needs_upgrade: bool,
     /// A restore may have claimed the stores, and none has been committed since.
     pub has_unfinished_restore: bool,
@@ -31,8 +32,8 @@ pub struct Operator {
     pub head_store_offset: usize,
     /// No store answers a request whose URL has one of these query strings.
     pub revoked_queries: Vec<&'static str>,
-    /// Oldest first.
-    pub receipts: Vec<Receipt>,
+    /// Each number that was passed to `--generation`, with the URLs of its stores.
+    pub generation_stores: BTreeMap<u8, Vec<String>>,
     pub are_teams_suspended: bool,
     pub backups: Vec<MemoryFileSystem>,
     pub sequence: u64,

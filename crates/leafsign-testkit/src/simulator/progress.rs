@@ -189,9 +189,7 @@ impl World {
             passed.count() >= self.settings.get_majority_count()
         };
         let causes = self.checker.causes;
-        let is_claimed = |commit: Mark| self.checker.stores.has_claim_after(commit.epoch());
         if (!self.checker.copied_slots.is_empty() && !log_ends.clone().any(passes_most_marks))
-            || (causes.has_false_refill && self.checker.last_commit.is_some_and(is_claimed))
             || truths.clone().any(|truth| truth.is_rolled_back)
             || !self.checker.last_commit.is_none_or(is_held)
             || intact_truths.clone().count() < self.settings.get_majority_count()

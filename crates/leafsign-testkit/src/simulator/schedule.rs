@@ -9,10 +9,12 @@ use leafsign_ledger::Policy;
 use leafsign_protocol::Slot;
 use leafsign_protocol::operator::Role;
 
-use super::fault_kinds::{AlteredState, Copies, CopySource, Damage, Fault, StalledWorkers, Stop};
+use super::fault_kinds::{
+    AlteredState, Copies, CopySource, Damage, Fault, SecondCluster, StalledWorkers, Stop,
+};
 use super::network::{Cut, NodeId, Noise};
 use super::settings::{Build, Settings, choose};
-use super::store::{RANDOM_STORE_SET_COUNT, ROLLED_BACK_STORE_INDEX, StoreDegradation};
+use super::store::{RANDOM_STORE_SET_COUNT, ROLLED_BACK_STORE_INDEX, STORE_SETS, StoreDegradation};
 use super::world::{FaultSource, World};
 
 const MAX_SNAPSHOT_COUNT: usize = 12;
@@ -75,7 +77,6 @@ const BENIGN_KINDS: &[Kind] = &[
     }),
     (30, Schedule::generate_upgrade),
     (25, |schedule, _| Some(Fault::MoveStores(schedule.rng.usize(..RANDOM_STORE_SET_COUNT)))),
-    (15, |schedule, _| Some(Fault::ForceMove(schedule.rng.usize(..RANDOM_STORE_SET_COUNT)))),
     (25, |schedule, world| {
         let nodes = schedule.choose_signers(world);
         schedule.generate_revert(world, nodes)
@@ -154,6 +155,27 @@ const STORE_LOSS_KINDS: &[Kind] = &[
     }),
 ];
 
+/// What an old cluster, its stores and the clocks can do around a recovery. No limit excuses a reuse
+/// between two generations.
+const GENERATION_KINDS: &[Kind] = &[
+    (u8::MAX, Schedule::generate_second_cluster),
+    // A disaster leaves a backup of any age.
+    (60, |schedule, world| {
+        let backup = schedule.rng.choice(0..world.operator.get_backup_count())?;
+        let restore = Fault::RestoreBackup { slots: world.list_slots(), backup };
+        schedule.queued_faults.push((world.now_ms, restore));
+        let mut nodes = world.list_stores();
+        nodes.extend(if schedule.rng.bool() { schedule.choose_signers(world) } else { Vec::new() });
+        Some(Fault::EraseDisks(nodes))
+    }),
+    // A clone on copied stores shares nothing with its original, so it can as well run afterwards.
+    (40, |schedule, world| {
+        let nodes = world.list_endpoints();
+        schedule.generate_revert(world, nodes).filter(|_| world.split.is_none())
+    }),
+    (40, |schedule, world| schedule.generate_clock_jump(world, 8000)),
+];
+
 /// The rollback of one store of three, with any disks, which no limit excuses (H10).
 const SINGLE_ROLLBACK_KINDS: &[Kind] = &[
     (u8::MAX, |schedule, world| {
@@ -209,7 +231,10 @@ impl FaultSource for Schedule {
         }
         let now_ms = world.now_ms;
         for (_, fault) in self.queued_faults.extract_if(.., |(due_ms, _)| *due_ms <= now_ms) {
-            if !(is_data_loss(&fault) && world.operator.is_asserting) {
+            // A move would give both clusters one configuration.
+            let is_shared_move =
+                matches!(fault, Fault::MoveStores(_)) && world.find_second_store_set().is_some();
+            if !(is_shared_move || (is_data_loss(&fault) && world.operator.is_asserting)) {
                 world.inject_fault(fault);
             }
         }
@@ -226,6 +251,10 @@ impl Schedule {
             22..42 if tolerates_rollback => {
                 ([BENIGN_KINDS, DISK_LOSS_KINDS, SINGLE_ROLLBACK_KINDS].concat(), false)
             }
+            42..57 => (
+                [BENIGN_KINDS, DISK_LOSS_KINDS, STORE_LOSS_KINDS, GENERATION_KINDS].concat(),
+                false,
+            ),
             _ => ([BENIGN_KINDS, DISK_LOSS_KINDS, COPY_KINDS].concat(), true),
         };
         let mut generators = Vec::new();
@@ -252,13 +281,12 @@ impl Schedule {
     fn generate_restore_on_old_stores(&mut self, world: &World) -> Option<Fault> {
         let (store_set, snapshot) =
             (self.rng.usize(..RANDOM_STORE_SET_COUNT), world.snapshots.len());
-        let create_move = if self.rng.u8(..4) > 0 { Fault::ForceMove } else { Fault::MoveStores };
         let (now_ms, delay_ms) = (world.now_ms, self.rng.u64(..3000));
         let replicas = world.list_slots().into_iter().map(NodeId::Replica);
         let nodes = replicas.chain((0..world.signers.len()).map(NodeId::Signer)).collect();
         self.queued_faults.extend([
             (now_ms, Fault::TakeSnapshot),
-            (now_ms, create_move(store_set)),
+            (now_ms, Fault::MoveStores(store_set)),
             (now_ms + delay_ms, Fault::RevertConfiguration),
             (now_ms + delay_ms, Fault::RestoreDisks { nodes, snapshot }),
         ]);
@@ -367,6 +395,22 @@ impl Schedule {
             &[backup, CopySource::Disk(snapshot), CopySource::Memory { snapshot, lag_duration_ms }],
         );
         self.generate_copies(world, world.list_slots(), source, Some(Vec::new()))
+    }
+
+    fn generate_second_cluster(&mut self, world: &World) -> Option<Fault> {
+        let used_indexes = STORE_SETS[world.get_configured_store_set()];
+        let is_unused =
+            |store_set: &usize| STORE_SETS[*store_set].iter().all(|it| !used_indexes.contains(it));
+        let cluster = SecondCluster {
+            backup: self.rng.choice(0..world.operator.get_backup_count())?,
+            store_set: self
+                .rng
+                .choice(Vec::from_iter((0..RANDOM_STORE_SET_COUNT).filter(is_unused)))?,
+            duration_ms: self.rng.u64(4000..20_000),
+            replaces_originals: self.rng.bool(),
+        };
+        (world.split.is_none() && has_room_for_clone(world) && world.is_move_finished())
+            .then_some(Fault::RunSecondCluster(cluster))
     }
 
     fn generate_clones(&mut self, world: &World) -> Option<Fault> {
@@ -486,6 +530,9 @@ fn has_room_for_clone(world: &World) -> bool {
 
 /// Returns whether the fault can make an operator's assertion false while the command runs.
 fn is_data_loss(fault: &Fault) -> bool {
+    if let Fault::RevertMemory { nodes, .. } = fault {
+        return nodes.iter().any(|node| matches!(node, NodeId::Store(_)));
+    }
     matches!(
         fault,
         Fault::EraseDisks(_)

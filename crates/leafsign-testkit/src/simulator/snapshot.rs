@@ -29,4 +29,6 @@ pub struct ReplicaSnapshot {
 pub struct Split {
     pub copies: Copies,
     pub end_ms: u64,
+    /// The stores of a second cluster. Other copies use those of their originals.
+    pub store_set: Option<usize>,
 }

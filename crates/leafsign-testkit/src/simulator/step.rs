@@ -6,7 +6,9 @@ use bytes::Bytes;
 use leafsign_ledger::ReplicaError;
 use leafsign_ledger::disk::{Damage, read_metadata};
 use leafsign_ledger::replica::Input as ReplicaInput;
-use leafsign_ledger::reservations::{Content, StoreRequest, StoreResponse, StoreResult};
+use leafsign_ledger::reservations::{
+    Content, StoreOperation, StoreRequest, StoreResponse, StoreResult,
+};
 use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_protocol::operator::OperatorCertificate;
 use leafsign_protocol::signer::{Readiness, SignerMessage};
@@ -155,6 +157,7 @@ impl World {
         let connection = StoreConnection { caller, name: address.name };
         let replayed = store.responses.replay_response(connection, &operation);
         let (is_replayed, degradation) = (replayed.is_some(), store.get_degradation(now_ms));
+        let is_creation = matches!(operation, StoreOperation::Write { expected_version: None, .. });
         let is_revoked = self.operator.revoked_queries.contains(&split_query(&address.url).1);
         let mut result = replayed.unwrap_or_else(|| match is_revoked {
             true => Ok(StoreResult::Denied("the credentials are revoked".into())),
@@ -167,6 +170,9 @@ impl World {
             trace::set_context(now_ms, Some(NodeId::Store(store_index)));
             tracing::debug!(?caller, "write {}", address.name);
             let content = store.read_object(address.name);
+            if is_creation && !store.creations.insert((process_id, sequence)) {
+                self.record_recreated_object(store_index);
+            }
             if let Content::Head(head) = &content
                 && caller.get_slot() != Some(head.id.slot)
             {

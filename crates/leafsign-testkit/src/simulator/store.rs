@@ -2,7 +2,7 @@
 //!
 //! As in S3, the version is a hash of the content, so an earlier content has its earlier version.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::{Arc, LazyLock};
 
@@ -34,6 +34,8 @@ pub struct Store {
     pub damaged_object: Option<ObjectName>,
     pub degradation: StoreDegradation,
     pub responses: ResponseLog,
+    /// The process and the sequence of each request that has created an object.
+    pub creations: BTreeSet<(u64, u64)>,
 }
 
 /// How a store that is reachable misbehaves. Its content stays intact.

@@ -9,7 +9,6 @@ use leafsign_protocol::{Appended, Slot};
 
 use super::fault_kinds::Stop;
 use super::network::NodeId;
-use super::operator_state::Reply;
 use super::report::Violation;
 use super::settings::Build;
 use super::store::{STORE_SETS, list_store_urls, parse_store_index, split_query};
@@ -50,8 +49,9 @@ impl World {
         self.stores[destination_index].objects = self.stores[source_index].objects.clone();
     }
 
-    pub fn is_record_retired(&self, store_index: usize) -> bool {
-        self.stores[store_index].read_record().is_some_and(|record| record.successor_urls.is_some())
+    pub fn has_recorded_seal(&self) -> bool {
+        let mut records = self.stores.iter().filter_map(|store| store.read_record());
+        records.any(|record| record.lineage.seals != Default::default())
     }
 
     pub fn read_object(&self, store_index: usize, name: ObjectName) -> Content {
@@ -69,67 +69,39 @@ impl World {
         self.checker.stores.reload_store(self.now_ms, index, &self.stores[index]);
     }
 
-    /// Runs `refill-stores --stores-lost`, if what it asserts is true.
-    pub fn refill_lost_stores(&mut self) -> Result<Reply, Violation> {
-        let is_disk_restored = self.replicas.values().any(|replica| replica.truth.is_rolled_back);
-        if is_disk_restored || !self.checker.causes.has_damaged_stores {
-            return Ok(Err(OperatorError::Refused("the assertion would be false".into())));
-        }
-        if !self.configure_live_stores() {
-            return Ok(Err(OperatorError::Unavailable("the replicas restart".into())));
-        }
-        Ok(self
-            .call_coordinator(OperatorRequest::RefillStores {
-                are_stores_lost: true,
-                old_stores: Default::default(),
-            })?
-            .1)
-    }
-
-    pub(super) fn start_move(&mut self, store_set: usize, are_stores_lost: bool) {
+    pub(super) fn start_move(&mut self, store_set: usize) {
         self.configure_stores(store_set);
         let slot = self.choose_running_slot();
         self.operator.head_store_offset =
             self.get_replica(NodeId::Replica(slot)).build.head_store_offset;
         if self.find_operated_replica(slot).is_some() {
-            self.notify_replica(slot, self.create_move_request(are_stores_lost));
+            self.notify_replica(slot, self.create_move_request());
         }
     }
 
     /// Repeats an unfinished move, and writes the record to the emptied stores of a ledger that commits.
     pub(super) fn repair_stores(&mut self) -> Result<(), Violation> {
+        if std::mem::take(&mut self.operator.needs_upgrade) {
+            self.finish_upgrade();
+        }
         let Some(leader) = self.find_leader() else { return Ok(()) };
         let stores = self
             .list_statuses()
             .filter(|status| status.id.slot == leader)
             .flat_map(|status| &status.stores);
         if Vec::from_iter(stores).iter().any(|store| store.state == StoreState::Empty) {
-            let are_stores_lost = (self.checker.causes.are_stores_lost
-                || self.find_live_store_set().is_none())
-                && !self.replicas.values().any(|replica| {
-                    // A replica that has caught up may become ready only after the refill.
-                    let applied = replica.status.as_ref().and_then(|status| status.applied);
-                    let entry = applied.map(|mark| self.checker.history.get_entry(mark));
-                    replica.truth.is_rolled_back
-                        && entry.map(|it| it.logged_at_ms) <= replica.truth.lost_data_at_ms
-                });
             self.operator.is_asserting = true;
-            if self
-                .call_replica(
-                    leader,
-                    OperatorRequest::RefillStores {
-                        are_stores_lost,
-                        old_stores: Default::default(),
-                    },
-                )?
-                .is_ok()
-            {
-                self.checker.causes.are_stores_lost = false;
-                self.checker.count_event("refills");
-            }
+            let reply = self.call_replica(leader, create_refill_request(false))?;
             self.operator.is_asserting = false;
+            match reply {
+                Ok(_) => self.checker.count_event("refills"),
+                Err(OperatorError::Refused(cause)) if cause.contains("--generation") => {
+                    self.abandon_stores()
+                }
+                Err(_) => {}
+            }
         } else if !self.is_move_finished() {
-            let reply = self.call_replica(leader, self.create_move_request(false))?;
+            let reply = self.call_replica(leader, self.create_move_request())?;
             // Once the faults have ended, no other history runs.
             if let Err(OperatorError::Refused(cause)) = reply
                 && self.schedule.is_none()
@@ -143,35 +115,30 @@ impl World {
         Ok(())
     }
 
+    /// Stops a ledger that commits although most of its records are lost, so that it can be recovered.
+    fn abandon_stores(&mut self) {
+        if self.checker.causes.has_damaged_majority {
+            self.checker.count_event("abandoned_stores");
+            self.list_stores().into_iter().for_each(|store| self.erase_disk(store));
+        }
+    }
+
     /// Returns the set of stores of which a majority holds a record that is neither retired nor replaced.
-    /// A forced move can leave two, of which the later generation counts.
+    /// A generation can leave several, of which the latest counts.
     pub(super) fn find_live_store_set(&self) -> Option<usize> {
         let live_sets = self.operator.store_sets.iter().filter_map(|store_set| {
             let (indexes, ids) =
                 (STORE_SETS[*store_set], compute_store_ids(&list_store_urls(*store_set)));
             let records = indexes.iter().filter_map(|index| self.stores[*index].read_record());
-            let generation = records.clone().map(|record| record.generation).max();
+            let revision = records.clone().map(|record| get_revision(&record)).max();
             let live = records.filter(|record| {
                 record.store_ids == ids
                     && record.successor_urls.is_none()
-                    && Some(record.generation) == generation
+                    && Some(get_revision(record)) == revision
             });
-            is_majority(live.count(), indexes.len()).then_some((generation, *store_set))
+            is_majority(live.count(), indexes.len()).then_some((revision, *store_set))
         });
-        live_sets.max_by_key(|(generation, _)| *generation).map(|(_, store_set)| store_set)
-    }
-
-    /// Returns whether a forced move has retired a record under a generation that no store was filled with.
-    pub(super) fn is_forced_move_unfilled(&self) -> bool {
-        let records = self.stores.iter().filter_map(|store| store.read_record());
-        let latest = records.max_by_key(|it| (it.generation, it.successor_urls.is_none()));
-        latest.is_some_and(|record| record.successor_urls.is_some())
-            && self.get_counters().contains_key("fault.ForceMove")
-    }
-
-    pub(super) fn is_live_set_configured(&self) -> bool {
-        let store_set = self.find_live_store_set();
-        store_set.is_some_and(|store_set| self.runs_with_store_set(store_set))
+        live_sets.max_by_key(|(revision, _)| *revision).map(|(_, store_set)| store_set)
     }
 
     /// Returns whether every replica runs with the stores that a cold start needs. If not, it
@@ -201,13 +168,13 @@ impl World {
             records.iter().any(|other| {
                 Some(&other.store_ids) == ids.as_ref()
                     && other.successor_urls.is_some()
-                    && other.generation >= record.generation
+                    && get_revision(other) >= get_revision(record)
             })
         };
         let latest = records.iter().max_by_key(|record| {
-            (record.generation, !is_successor_retired(record), record.successor_urls.is_some())
+            (get_revision(record), !is_successor_retired(record), record.successor_urls.is_some())
         });
-        let generation = latest.as_ref().map(|record| record.generation);
+        let revision = latest.map(|record| get_revision(record));
         let ids = latest.map(|record| {
             record.successor_urls.as_deref().map_or(record.store_ids.clone(), compute_store_ids)
         });
@@ -218,7 +185,7 @@ impl World {
         for index in STORE_SETS[store_set] {
             let record = self.stores[*index].read_record();
             if record.is_some_and(|record| {
-                Some(record.generation) < generation || Some(&record.store_ids) != ids.as_ref()
+                Some(get_revision(&record)) < revision || Some(&record.store_ids) != ids.as_ref()
             }) {
                 self.erase_disk(NodeId::Store(*index));
             }
@@ -235,16 +202,26 @@ impl World {
         })
     }
 
-    fn create_move_request(&self, are_stores_lost: bool) -> OperatorRequest {
+    fn create_move_request(&self) -> OperatorRequest {
         let build =
             Build { head_store_offset: self.operator.head_store_offset, ..Build::default() };
         let config =
             self.settings.create_replica_config(Slot(0), build, self.get_configured_store_set());
-        let options = MoveOptions { head_stores: config.head_stores, are_stores_lost };
+        let options = MoveOptions { head_stores: config.head_stores, ..MoveOptions::default() };
         OperatorRequest::MoveStores { urls: config.reservation_stores, options: Appended(options) }
     }
 
-    fn get_configured_store_set(&self) -> usize {
+    pub(super) fn get_configured_store_set(&self) -> usize {
         *self.operator.store_sets.last().expect("the cluster has stores")
     }
+}
+
+/// Returns the request of `refill-stores`. With `are_stores_lost`, it is that of release 0.4.0.
+pub fn create_refill_request(are_stores_lost: bool) -> OperatorRequest {
+    OperatorRequest::RefillStores { are_stores_lost, old_stores: Default::default() }
+}
+
+/// Orders the records by their generation, and then by the moves within it.
+fn get_revision(record: &Record) -> (u8, u64) {
+    (record.owner.get_generation(), record.generation)
 }

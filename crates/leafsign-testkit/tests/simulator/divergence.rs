@@ -1,15 +1,16 @@
 //! Disks and stores go back together, the operator denies it, and a signer then shows the lost history.
 //!
-//! The simulator exempts a run after such a denial, so each test checks its result outside the run.
+//! After such a denial the simulator exempts a reuse within that generation, and none in the next.
 
 use leafsign_ledger::reservations::ObjectName;
-use leafsign_protocol::admin::KeyStatus;
+use leafsign_protocol::admin::{KeyState, KeyStatus};
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 use leafsign_protocol::operator::{OperatorError, RecoveryPlan, RestoreRequest, StoresAssertion};
 use leafsign_testkit::simulator::{
-    Cut, Fault, MAIN_KEY, NodeId, Settings, StoreDegradation, World, run_scenario,
+    Cut, Fault, MAIN_KEY, NodeId, Property, Settings, World, create_refill_request, run_scenario,
 };
 
+use crate::generations::{SECTOR_STARTS, get_first_unused_leaf};
 use crate::script::*;
 
 const LOST_HISTORY_MS: u64 = 20_000;
@@ -18,8 +19,6 @@ const SHARED_HISTORY_MS: u64 = 30_000;
 const UNUSED_KEY: &str = "unused";
 /// It signs only long before the snapshot.
 const IDLE_KEY: &str = "idle";
-const BURST: u64 = 1024;
-const MAX_RATE: u64 = 40;
 /// The only node that remembers the lost history.
 const WITNESS: NodeId = NodeId::Signer(1);
 
@@ -68,23 +67,6 @@ fn diverge(world: &mut World, has_election: bool) -> Outcome<u64> {
     world.run_for(snapshot_ms + LOST_HISTORY_MS + 14_500 - world.now_ms).map(|()| snapshot_ms)
 }
 
-fn create_time_skip_request(world: &World) -> RestoreRequest {
-    RestoreRequest { stores: StoresAssertion::Lost, ..world.create_restore_request() }
-}
-
-/// Returns the plan, and by how much the skipped time exceeds the time since `snapshot_ms`.
-fn skip_by_time(
-    world: &mut World,
-    request: RestoreRequest,
-    snapshot_ms: u64,
-) -> Outcome<(RecoveryPlan, i64)> {
-    let plan = world.recover_restored(request)?.expect("the skip by time is allowed");
-    let loss = plan.losses.iter().find(|loss| loss.name == UNUSED_KEY).unwrap();
-    let skipped_ms = (loss.skipped - BURST) * 1000 / MAX_RATE;
-    let excess_ms = skipped_ms as i64 - (world.now_ms - snapshot_ms) as i64;
-    world.run_for(UNSEAL_NOTICE_MS).map(|()| (plan, excess_ms))
-}
-
 fn list_key_statuses(world: &mut World) -> Outcome<Vec<KeyStatus>> {
     [MAIN_KEY, IDLE_KEY, UNUSED_KEY].iter().map(|name| get_key_status(world, name)).collect()
 }
@@ -93,32 +75,39 @@ fn list_suspect_names(statuses: &[KeyStatus]) -> Vec<&str> {
     statuses.iter().filter(|key| key.reuse_suspected).map(|key| key.name.as_str()).collect()
 }
 
-#[track_caller]
-fn assert_starts_at_snapshot(excess_ms: i64) {
-    assert!((0..12_000).contains(&excess_ms), "the skip starts {excess_ms} ms before the snapshot");
+/// Starts a generation, and returns the names of the suspect keys.
+fn recover_and_list_suspects(world: &mut World) -> Outcome<Vec<String>> {
+    start_generation(world)?;
+    assert!(SECTOR_STARTS.contains(&get_first_unused_leaf(world, UNUSED_KEY)?));
+    let statuses = list_key_statuses(world)?;
+    assert!(
+        statuses.iter().all(|key| key.state == KeyState::Frozen || !key.reuse_suspected),
+        "{statuses:?}"
+    );
+    Ok(list_suspect_names(&statuses).into_iter().map(String::from).collect())
 }
 
 /// Follows the runbook after `wait_for_witness`.
-fn assert_runbook_covers_lost_history(wait_for_witness: Scenario) {
-    let (excess_ms, statuses) = run_to_result(|world| {
-        let snapshot_ms = diverge(world, false)?;
+fn assert_runbook_covers_lost_history(has_election: bool, wait_for_witness: Scenario) {
+    let suspect_names = run_to_result(|world| {
+        diverge(world, has_election)?;
         wait_for_witness(world)?;
         wait_for_seal(world)?;
-        let (_, excess_ms) = skip_by_time(world, create_time_skip_request(world), snapshot_ms)?;
-        Ok((excess_ms, list_key_statuses(world)?))
+        recover_and_list_suspects(world)
     });
-    assert_eq!(list_suspect_names(&statuses), [MAIN_KEY]);
-    assert_starts_at_snapshot(excess_ms);
+    assert!(suspect_names.starts_with(&[MAIN_KEY.into(), IDLE_KEY.into()]), "{suspect_names:?}");
 }
 
 #[test]
-fn skips_from_the_snapshot_after_a_seal() {
-    assert_runbook_covers_lost_history(|_| Ok(()));
+fn suspects_every_used_key_after_a_seal() {
+    for has_election in [false, true] {
+        assert_runbook_covers_lost_history(has_election, |_| Ok(()));
+    }
 }
 
 #[test]
 fn keeps_the_suspect_mark_through_a_restart_of_the_sealed_replicas() {
-    assert_runbook_covers_lost_history(|world| {
+    assert_runbook_covers_lost_history(false, |world| {
         wait_for_seal(world)?;
         world.run_for(500)?;
         kill(world, list_replicas(world), 100);
@@ -127,24 +116,20 @@ fn keeps_the_suspect_mark_through_a_restart_of_the_sealed_replicas() {
 }
 
 #[test]
-fn skips_from_the_snapshot_and_freezes_keys_without_a_leader_to_log_the_seal() {
-    assert_runbook_covers_lost_history(|world| {
+fn freezes_keys_without_a_leader_to_log_the_seal() {
+    assert_runbook_covers_lost_history(false, |world| {
         kill(world, list_replicas(world), 1000);
         world.run_for(1100)
     });
 }
 
 #[test]
-fn refill_after_a_suspect_seal_advises_the_skip_by_time() {
+fn refill_after_a_suspect_seal_advises_a_generation() {
     let reply = run_to_result(|world| {
         diverge(world, true)?;
         wait_for_seal(world)?;
         world.run_for(8000)?;
-        let request = leafsign_protocol::operator::OperatorRequest::RefillStores {
-            are_stores_lost: true,
-            old_stores: Default::default(),
-        };
-        Ok(world.call_coordinator(request)?.1)
+        Ok(world.call_coordinator(create_refill_request(true))?.1)
     });
     assert_refused(reply, "--restored --stores-lost");
 }
@@ -184,165 +169,142 @@ fn replace_all_disks(world: &mut World, backup: usize) -> Outcome {
 }
 
 /// Restores `UNSEALED_BACKUP` on empty disks, after `detect_rollback`.
-fn assert_stores_keep_the_seal(detect_rollback: Scenario) {
-    let (excess_ms, statuses) = run_to_result(|world| {
-        let snapshot_ms = diverge_after_backup(world)?;
-        detect_rollback(world)?;
-        replace_all_disks(world, UNSEALED_BACKUP)?;
-        let request = RestoreRequest { stores: StoresAssertion::Intact, ..Default::default() };
-        assert_refused(world.recover_restored(request)?, "--stores-lost");
-        let (_, excess_ms) = skip_by_time(world, create_time_skip_request(world), snapshot_ms)?;
-        Ok((excess_ms, list_key_statuses(world)?))
-    });
-    assert_eq!(list_suspect_names(&statuses), [MAIN_KEY, IDLE_KEY]);
-    assert!(excess_ms >= 0, "the skip starts {} ms after the snapshot", -excess_ms);
-}
-
-#[test]
-fn distrusts_the_stores_after_a_seal_although_every_disk_is_gone() {
-    assert_stores_keep_the_seal(|world| wait_for_seal(world).map(drop));
-}
-
-/// Returns 1 s before the records accept writes again.
-fn seal_without_record_writes(world: &mut World) -> Outcome {
-    let until_ms = world.now_ms + 15_000;
-    let degradation =
-        StoreDegradation { refuses_record_writes: true, until_ms, ..Default::default() };
-    world.inject_fault(Fault::DegradeStores { store_indexes: vec![0, 1, 2], degradation });
-    world.run_for(14_000)?;
-    let counts =
-        ["seals_with_suspect_keys", "recorded_seals"].map(|it| world.get_counters().get(it));
-    assert_eq!(counts, [Some(&1), None]);
+fn restore_after_seal(world: &mut World, detect_rollback: Scenario) -> Outcome {
+    diverge_after_backup(world)?;
+    detect_rollback(world)?;
+    replace_all_disks(world, UNSEALED_BACKUP)?;
+    assert_refused(restore_on_intact_stores(world)?, "--generation");
+    let suspect_names = recover_and_list_suspects(world)?;
+    assert!(suspect_names.starts_with(&[MAIN_KEY.into(), IDLE_KEY.into()]), "{suspect_names:?}");
     Ok(())
 }
 
 #[test]
-#[should_panic(expected = "known issue: no store has the seal")]
-fn known_issue_keeps_a_seal_that_the_records_refused() {
+fn distrusts_the_stores_after_a_seal_although_every_disk_is_gone() {
+    let scenario = |world: &mut World| restore_after_seal(world, |it| wait_for_seal(it).map(drop));
+    run_to_result(scenario);
+    ACTIVE_MUTANT.set(Some(Mutant::IgnoresRecordedSeal));
+    let report = run_scenario(0, Settings { signer_count: 2, ..create_settings() }, scenario);
+    ACTIVE_MUTANT.set(None);
+    assert_eq!(report.violation.map(|it| it.property), Some(Property::Stability));
+}
+
+/// Returns 1 s before the records accept writes again.
+fn seal_without_record_writes(world: &mut World) -> Outcome {
+    refuse_record_writes(world, 15_000);
+    world.run_for(14_000)?;
+    assert_eq!((count_suspect_seals(world), world.has_recorded_seal()), (1, false));
+    Ok(())
+}
+
+#[test]
+fn shows_limit_of_a_seal_that_the_records_refused() {
     let reply = run_to_result(|world| {
         diverge_after_backup(world)?;
         seal_without_record_writes(world)?;
         replace_all_disks(world, UNSEALED_BACKUP)?;
-        world.recover_restored(world.create_restore_request())
+        restore_on_intact_stores(world)
     });
-    assert!(reply.is_err(), "known issue: no store has the seal");
+    reply.expect("no disk, node or store has the seal");
 }
 
+/// The suspect marks are lost like any other entry, and the next generation reuses nothing.
 #[test]
-#[should_panic(expected = "known issue: the seal is lost with the records")]
-fn known_issue_freezes_the_keys_of_a_seal_whose_records_were_lost() {
-    let status = run_to_result(|world| {
-        let snapshot_ms = diverge_after_backup(world)?;
+fn shows_limit_of_a_seal_whose_records_were_lost() {
+    let suspect_names = run_to_result(|world| {
+        diverge_after_backup(world)?;
         wait_for_seal(world)?;
-        assert!(
-            world.run_until(5000, |world| world.get_counters().contains_key("recorded_seals"))?
-        );
+        assert!(world.run_until(5000, World::has_recorded_seal)?);
         assert_eq!(count_suspect_seals(world), 1);
         world.inject_fault(Fault::EraseDisks(world.list_stores()));
         replace_all_disks(world, UNSEALED_BACKUP)?;
-        skip_by_time(world, create_time_skip_request(world), snapshot_ms)?;
-        get_key_status(world, MAIN_KEY)
+        let suspect_names = recover_and_list_suspects(world)?;
+        keep_signing(world, 2000).map(|()| suspect_names)
     });
-    assert!(status.reuse_suspected, "known issue: the seal is lost with the records");
+    assert_eq!(suspect_names, [""; 0]);
 }
 
 #[test]
 fn seals_while_the_records_refuse_writes_and_records_the_seal_afterwards() {
-    assert_stores_keep_the_seal(|world| {
-        seal_without_record_writes(world)?;
-        world.run_for(10_000)
+    run_to_result(|world| {
+        restore_after_seal(world, |world| {
+            seal_without_record_writes(world)?;
+            world.run_for(10_000)
+        })
     });
 }
 
 #[test]
 fn second_restore_freezes_the_keys_of_a_seal_that_the_first_one_logged() {
-    assert_stores_keep_the_seal(|world| {
+    let statuses = run_to_result(|world| {
+        diverge_after_backup(world)?;
         kill(world, list_replicas(world), 1000);
         world.run_for(1100)?;
         wait_for_seal(world)?;
-        world.recover_restored(create_time_skip_request(world))?.expect("the skip is allowed");
-        world.run_for(UNSEAL_NOTICE_MS)
+        start_generation(world)?;
+        replace_all_disks(world, UNSEALED_BACKUP)?;
+        restore_on_intact_stores(world)?.expect("the stores of generation 1 are intact");
+        world.run_for(UNSEAL_NOTICE_MS)?;
+        list_key_statuses(world)
     });
+    assert_eq!(list_suspect_names(&statuses)[..2], [MAIN_KEY, IDLE_KEY]);
 }
 
 #[test]
 fn trusts_the_stores_with_a_backup_from_after_the_recovery_from_a_seal() {
     let statuses = run_to_result(|world| {
-        let snapshot_ms = diverge_after_backup(world)?;
+        diverge_after_backup(world)?;
         wait_for_seal(world)?;
-        skip_by_time(world, create_time_skip_request(world), snapshot_ms)?;
-        sign(world, UNUSED_KEY)?;
+        start_generation(world)?;
+        create_key(world, "later", "h10w2/h5w2")?;
+        sign(world, "later")?;
         take_backup(world)?;
         replace_all_disks(world, UNSEALED_BACKUP + 1)?;
-        let request = RestoreRequest { stores: StoresAssertion::Intact, ..Default::default() };
-        world.recover_restored(request)?.expect("the backup has the skip by time");
+        restore_on_intact_stores(world)?.expect("the backup has the generation");
         world.run_for(UNSEAL_NOTICE_MS)?;
-        sign(world, UNUSED_KEY)?;
+        sign(world, "later")?;
         list_key_statuses(world)
     });
-    assert_eq!(list_suspect_names(&statuses), [MAIN_KEY, IDLE_KEY]);
+    assert_eq!(list_suspect_names(&statuses)[..2], [MAIN_KEY, IDLE_KEY]);
 }
 
-/// Restores `UNSEALED_BACKUP` on new stores while the sealed ones are unreachable.
-/// Returns the time of the snapshot.
-fn restore_during_outage_of_sealed_stores(world: &mut World) -> Outcome<u64> {
-    let snapshot_ms = diverge_after_backup(world)?;
-    wait_for_seal(world)?;
-    isolate(world, (0..3).map(NodeId::Store).collect(), 120_000);
-    world.configure_stores(2);
-    replace_all_disks(world, UNSEALED_BACKUP)?;
-    skip_by_time(world, create_time_skip_request(world), snapshot_ms).map(|_| snapshot_ms)
-}
-
+/// The sealed stores return afterwards. They stop neither the new generation, nor refuse it a leaf.
 #[test]
-#[should_panic(expected = "known issue: no reachable store has the seal")]
-fn known_issue_freezes_the_keys_of_a_seal_in_unreachable_stores() {
-    let status = run_to_result(|world| {
-        restore_during_outage_of_sealed_stores(world)?;
-        get_key_status(world, MAIN_KEY)
+fn shows_limit_of_a_seal_in_unreachable_stores() {
+    let suspect_names = run_to_result(|world| {
+        diverge_after_backup(world)?;
+        wait_for_seal(world)?;
+        isolate(world, (0..3).map(NodeId::Store).collect(), 120_000);
+        world.configure_stores(2);
+        replace_all_disks(world, UNSEALED_BACKUP)?;
+        let suspect_names = recover_and_list_suspects(world)?;
+        world.end_faults();
+        keep_signing(world, 15_000)?;
+        replace_disks(world, 0, UNSEALED_BACKUP)?;
+        assert_refused(restore_on_intact_stores(world)?, "--generation");
+        Ok(suspect_names)
     });
-    assert!(status.reuse_suspected, "known issue: no reachable store has the seal");
+    assert_eq!(suspect_names, [""; 0]);
 }
 
 fn count_suspect_seals(world: &World) -> u64 {
     world.get_counters().get("seals_with_suspect_keys").copied().unwrap_or(0)
 }
 
-#[test]
-fn seals_when_an_old_store_returns_with_a_seal() {
-    let (seal_count, excess_ms, statuses, is_retired) = run_to_result(|world| {
-        let snapshot_ms = restore_during_outage_of_sealed_stores(world)?;
-        world.end_faults();
-        world.run_for(15_000)?;
-        // The leader has copied the seal, so the next restore does not need the old stores.
-        isolate(world, (0..3).map(NodeId::Store).collect(), 120_000);
-        let (_, excess_ms) = skip_by_time(world, create_time_skip_request(world), snapshot_ms)?;
-        world.end_faults();
-        world.run_for(15_000)?;
-        sign(world, UNUSED_KEY)?;
-        let statuses = list_key_statuses(world)?;
-        Ok((count_suspect_seals(world), excess_ms, statuses, world.is_record_retired(0)))
-    });
-    assert_eq!((seal_count, is_retired), (2, true));
-    assert_eq!(list_suspect_names(&statuses)[..2], [MAIN_KEY, IDLE_KEY]);
-    assert!(excess_ms >= 0, "the skip starts {} ms after the snapshot", -excess_ms);
-}
-
-/// The lost history skips by time before the rollback. Restores its backup after the seal.
-fn restore_earlier_time_skip(world: &mut World) -> Outcome<KeyStatus> {
+/// The lost history starts a generation before the rollback. Restores its backup after the seal.
+fn restore_lost_generation(world: &mut World) -> Outcome<KeyStatus> {
     world.inject_fault(Fault::TakeSnapshot);
     world.run_for(LOST_HISTORY_MS)?;
     take_backup(world)?;
     kill(world, vec![WITNESS], 90_000);
     let return_ms = world.now_ms + 90_000;
-    let restore_with_time_skip = |world: &mut World, backup| {
+    let restore_in_new_generation = |world: &mut World, backup| {
         world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup });
         wait_for_seal(world)?;
-        world.recover_restored(create_time_skip_request(world))?.expect("the skip is allowed");
-        world.run_for(UNSEAL_NOTICE_MS)
+        start_generation(world).map(drop)
     };
     world.run_for(8000)?;
-    restore_with_time_skip(world, 1)?;
+    restore_in_new_generation(world, 1)?;
     take_backup(world)?;
     drop_frames_in_flight(world)?;
     let nodes = [list_replicas(world), world.list_stores(), vec![NodeId::Signer(0)]].concat();
@@ -353,110 +315,47 @@ fn restore_earlier_time_skip(world: &mut World) -> Outcome<KeyStatus> {
     world.run_for(return_ms + 5000 - world.now_ms)?;
     assert_eq!(count_suspect_seals(world), 1);
     world.inject_fault(Fault::EraseDisks(world.list_nodes()));
-    restore_with_time_skip(world, LOST_BACKUP)?;
+    restore_in_new_generation(world, LOST_BACKUP)?;
     get_key_status(world, MAIN_KEY)
 }
 
 #[test]
-fn freezes_the_keys_of_a_seal_although_the_backup_has_an_earlier_time_skip() {
-    assert!(run_to_result(restore_earlier_time_skip).reuse_suspected);
+fn freezes_the_keys_of_a_seal_although_the_backup_has_a_later_generation() {
+    assert!(run_to_result(restore_lost_generation).reuse_suspected);
 }
 
 #[test]
 fn next_leader_logs_a_seal_that_only_the_records_hold() {
     let seal_counts = run_to_result(|world| {
-        let get_count = |world: &World, name| world.get_counters().get(name).copied().unwrap_or(0);
         diverge_after_backup(world)?;
-        assert!(world.run_until(10_000, |world| get_count(world, "recorded_seals") > 0)?);
+        assert!(world.run_until(10_000, World::has_recorded_seal)?);
         world.inject_fault(Fault::EraseDisks(vec![WITNESS]));
         kill(world, list_replicas(world), 100);
-        let earlier_count = get_count(world, "seals_with_suspect_keys");
+        let earlier_count = count_suspect_seals(world);
         world.run_for(10_000)?;
-        Ok([earlier_count, get_count(world, "seals_with_suspect_keys")])
+        Ok([earlier_count, count_suspect_seals(world)])
     });
     assert_eq!(seal_counts, [0, 1]);
 }
 
-/// The clocks cannot show that the mark precedes the last kept entry, but its position does.
+/// The mark that `WITNESS` shows afterwards is of the earlier generation.
 #[test]
-fn seals_after_a_skip_by_time_that_started_just_after_the_lost_history() {
-    let was_sealed = run_to_result(|world| {
+fn generation_just_after_the_lost_history_needs_no_seal() {
+    run_to_result(|world| {
         roll_back(world, false, 25_000)?;
         recover_nothing_lost(world)?;
         take_backup(world)?;
         let (slots, backup) = (world.list_slots(), LOST_BACKUP + 1);
         world.inject_fault(Fault::RestoreBackup { slots, backup });
         world.run_for(8000)?;
-        world.recover_restored(create_time_skip_request(world))?.expect("no node shows the branch");
-        world.run_for(20_000)?;
-        if world.find_seal().is_none() {
-            return Ok(false);
-        }
-        world.recover_restored(create_time_skip_request(world))?.expect("the skip is allowed");
-        world.run_for(5000)?;
-        sign(world, UNUSED_KEY).map(|()| true)
+        start_generation(world)?;
+        keep_signing(world, 20_000)
     });
-    assert!(was_sealed, "the restore covers the mark of an earlier branch");
 }
 
 #[test]
-fn seals_and_skips_from_the_snapshot_after_two_restores_that_trusted_the_stores() {
-    let excess_ms = run_to_result(|world| {
-        let snapshot_ms = roll_back(world, false, 30_000)?;
-        let request = RestoreRequest { stores: StoresAssertion::Intact, ..Default::default() };
-        world.recover_restored(request.clone())?.expect("nothing shows the rollback");
-        world.run_for(1000)?;
-        kill(world, [list_replicas(world), vec![NodeId::Signer(0)]].concat(), 100);
-        wait_for_seal(world)?;
-        world.recover_restored(request)?.expect("nothing shows the rollback");
-        world.run_for(snapshot_ms + LOST_HISTORY_MS + 30_000 - world.now_ms)?;
-        wait_for_seal(world)?;
-        Ok(skip_by_time(world, create_time_skip_request(world), snapshot_ms)?.1)
-    });
-    assert_starts_at_snapshot(excess_ms);
-}
-
-/// A mark of a ballot that this history never had may be a clone's, which branched off at any time.
-#[test]
-fn suspects_the_whole_epoch_if_the_log_does_not_locate_the_branch() {
-    let (excess_ms, statuses) = run_to_result(|world| {
-        let snapshot_ms = diverge(world, true)?;
-        wait_for_seal(world)?;
-        let (_, excess_ms) = skip_by_time(world, create_time_skip_request(world), snapshot_ms)?;
-        Ok((excess_ms, list_key_statuses(world)?))
-    });
-    assert_eq!(list_suspect_names(&statuses), [MAIN_KEY, IDLE_KEY]);
-    assert!(excess_ms >= SHARED_HISTORY_MS as i64, "{excess_ms}");
-}
-
-#[test]
-fn skips_from_the_asserted_time_if_the_log_does_not_locate_the_branch() {
-    let (plan, excess_ms) = run_to_result(|world| {
-        let snapshot_ms = diverge(world, true)?;
-        wait_for_seal(world)?;
-        let wall_time_ms = world.list_statuses().next().unwrap().wall_time_ms;
-        let mut request = create_time_skip_request(world);
-        request.diverged_at_ms.0 = Some(wall_time_ms - (world.now_ms - snapshot_ms));
-        skip_by_time(world, request, snapshot_ms)
-    });
-    assert_eq!(plan.assumed_branch_time_ms.0, None);
-    assert_starts_at_snapshot(excess_ms);
-}
-
-#[test]
-fn refuses_an_asserted_time_after_the_histories_had_parted() {
-    run_to_result(|world| {
-        diverge(world, true)?;
-        wait_for_seal(world)?;
-        let wall_time_ms = world.list_statuses().next().unwrap().wall_time_ms;
-        // The second time is within this log, but after the other history's last answer.
-        for time_ms in [wall_time_ms + 3_600_000, wall_time_ms - 3000] {
-            let mut request = create_time_skip_request(world);
-            request.diverged_at_ms.0 = Some(time_ms);
-            assert_refused(world.recover_restored(request)?, "had already parted");
-        }
-        Ok(())
-    });
+fn seals_after_a_restore_whose_heads_were_below_the_lost_mark() {
+    assert!(is_sealed_after_restore(|_| Ok(())));
 }
 
 fn restore_with_intact_stores(
@@ -469,52 +368,30 @@ fn restore_with_intact_stores(
     world.recover_restored(RestoreRequest { stores: StoresAssertion::Intact, ..Default::default() })
 }
 
-/// Asserts that a restore of `backup` after the rollback does not trust the stores, and suspects every key.
-fn assert_records_prove_divergence(backup: usize, has_election: bool, witness_absence_ms: u64) {
-    let (reply, statuses) = run_to_result(|world| {
-        let snapshot_ms = roll_back(world, has_election, witness_absence_ms)?;
-        recover_nothing_lost(world)?;
-        keep_signing(world, 2000)?;
-        kill(world, list_replicas(world), 8000);
-        world.run_for(snapshot_ms + LOST_HISTORY_MS + 14_000 - world.now_ms)?;
-        world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup });
-        world.run_for(2000)?;
-        let reply = restore_with_intact_stores(world, backup)?;
-        if reply.is_err() {
-            skip_by_time(world, create_time_skip_request(world), snapshot_ms)?;
-        }
-        Ok((reply, list_key_statuses(world)?))
-    });
-    assert_refused(reply, "--stores-lost");
-    assert_eq!(list_suspect_names(&statuses), [MAIN_KEY, IDLE_KEY, UNUSED_KEY]);
-}
-
+/// The stores' history has passed the lost one's positions, and their ceilings too.
 #[test]
-fn distrusts_stores_whose_history_skipped_the_kept_entries() {
-    assert_records_prove_divergence(LOST_BACKUP, false, 600_000);
-}
-
-/// With the mutant, as with old clocks, the kept entries have the higher term, so only the hash in the
-/// lineage shows the other history.
-#[test]
-fn suspects_keys_if_the_kept_entries_lack_a_mark_of_the_stores() {
-    for mutant in [Some(Mutant::RepeatsTerm), None] {
-        ACTIVE_MUTANT.set(mutant);
-        assert_records_prove_divergence(LOST_BACKUP, true, 600_000);
+fn shows_limit_of_a_restore_on_stores_that_went_back_unnoticed() {
+    for (backup, has_election, absence_ms) in [
+        (LOST_BACKUP, false, 600_000),
+        (LOST_BACKUP, true, 600_000),
+        (SHARED_BACKUP, false, 15_000),
+    ] {
+        run_to_result(|world| {
+            let snapshot_ms = roll_back(world, has_election, absence_ms)?;
+            recover_nothing_lost(world)?;
+            keep_signing(world, 2000)?;
+            kill(world, list_replicas(world), 8000);
+            world.run_for(snapshot_ms + LOST_HISTORY_MS + 14_000 - world.now_ms)?;
+            world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup });
+            world.run_for(2000)?;
+            restore_with_intact_stores(world, backup)?.expect("positions do not show the rollback");
+            world.run_for(UNSEAL_NOTICE_MS)?;
+            keep_signing(world, 1000)
+        });
     }
 }
 
-#[test]
-fn distrusts_stores_whose_history_skipped_the_mark_of_a_node() {
-    assert_records_prove_divergence(SHARED_BACKUP, false, 15_000);
-}
-
-/// Asserts that `WITNESS` seals the ledger after `prepare_stores` and a restore that trusts them.
-fn assert_restore_does_not_cover_witness(prepare_stores: Scenario) {
-    let is_sealed = is_sealed_after_restore(prepare_stores);
-    assert!(is_sealed, "the restore covered a mark that the stores never passed");
-}
-
+/// Returns whether `WITNESS` seals the ledger after `prepare_stores` and a restore that trusts them.
 fn is_sealed_after_restore(prepare_stores: Scenario) -> bool {
     run_to_result(|world| {
         let snapshot_ms = roll_back(world, false, 40_000)?;
@@ -526,58 +403,44 @@ fn is_sealed_after_restore(prepare_stores: Scenario) -> bool {
     })
 }
 
-fn delete_heads(world: &mut World) {
-    for slot in world.list_slots() {
-        world.delete_object(get_head_store(NodeId::Replica(slot)), ObjectName::Head(slot.0));
+/// Each restore claims a head above the lost mark, or none. It then has the same inputs as after a
+/// history that passed that mark, and refusing would cost a generation in every ordinary restore.
+#[test]
+fn shows_limit_of_a_restore_that_covers_the_mark_of_an_unnoticed_rollback() {
+    let scenarios: [Scenario; 9] = [
+        recover_nothing_lost,
+        restore_shared_backup,
+        |world| restore_shared_backup(world).and_then(|()| restore_shared_backup(world)),
+        |world| {
+            recover_nothing_lost(world)?;
+            run_without_record_writes(world, |_| Ok(())).map(|()| delete_heads(world))
+        },
+        |world| {
+            run_without_record_writes(world, recover_nothing_lost).map(|()| delete_heads(world))
+        },
+        |world| {
+            recover_nothing_lost(world)?;
+            world.inject_fault(Fault::EraseDisks(vec![NodeId::Store(2)]));
+            Ok(())
+        },
+        |world| run_without_record_writes(world, recover_nothing_lost),
+        |world| {
+            run_without_record_writes(world, recover_nothing_lost)?;
+            restore_shared_backup(world)
+        },
+        |world| {
+            recover_nothing_lost(world)?;
+            move_stores(world, 1)
+        },
+    ];
+    for (index, prepare_stores) in scenarios.into_iter().enumerate() {
+        assert!(!is_sealed_after_restore(prepare_stores), "scenario {index}");
     }
 }
 
-#[test]
-fn seals_after_a_restore_without_heads() {
-    assert_restore_does_not_cover_witness(|world| {
-        recover_nothing_lost(world)?;
-        run_without_record_writes(world, |_| Ok(())).map(|()| delete_heads(world))
-    });
-}
-
-#[test]
-#[should_panic(expected = "known issue: neither a record nor a head shows the restart")]
-fn known_issue_seals_on_a_lost_mark_after_an_unrecorded_restart_without_heads() {
-    let is_sealed = is_sealed_after_restore(|world| {
-        run_without_record_writes(world, recover_nothing_lost).map(|()| delete_heads(world))
-    });
-    assert!(is_sealed, "known issue: neither a record nor a head shows the restart");
-}
-
-#[test]
-fn seals_after_two_restores_of_one_backup() {
-    assert_restore_does_not_cover_witness(|world| {
-        restore_with_intact_stores(world, SHARED_BACKUP)?.expect("nothing shows the rollback");
-        Ok(())
-    });
-}
-
-#[test]
-fn seals_after_a_restore_that_discarded_the_denial() {
-    assert_restore_does_not_cover_witness(recover_nothing_lost);
-}
-
-#[test]
-fn seals_after_a_restore_with_an_emptied_store() {
-    assert_restore_does_not_cover_witness(|world| {
-        recover_nothing_lost(world)?;
-        world.inject_fault(Fault::EraseDisks(vec![NodeId::Store(2)]));
-        Ok(())
-    });
-}
-
-fn refuse_record_writes(world: &mut World, duration_ms: u64) {
-    let degradation = StoreDegradation {
-        refuses_record_writes: true,
-        until_ms: world.now_ms + duration_ms,
-        ..StoreDegradation::default()
-    };
-    world.inject_fault(Fault::DegradeStores { store_indexes: vec![0, 1, 2], degradation });
+fn restore_shared_backup(world: &mut World) -> Outcome {
+    restore_with_intact_stores(world, SHARED_BACKUP)?.expect("nothing shows a rollback");
+    Ok(())
 }
 
 /// Runs `scenario` while no leader can write a record, and then puts `SHARED_BACKUP` on every replica.
@@ -591,48 +454,6 @@ fn run_without_record_writes(
     drop_frames_in_flight(world)?;
     refuse_record_writes(world, 500);
     world.run_for(1000)
-}
-
-#[test]
-fn seals_after_a_restart_that_no_record_holds() {
-    assert_restore_does_not_cover_witness(|world| {
-        run_without_record_writes(world, recover_nothing_lost)
-    });
-}
-
-#[test]
-fn seals_after_two_restores_that_follow_an_unrecorded_restart() {
-    assert_restore_does_not_cover_witness(|world| {
-        run_without_record_writes(world, recover_nothing_lost)?;
-        restore_with_intact_stores(world, SHARED_BACKUP)?.expect("nothing shows the rollback");
-        Ok(())
-    });
-}
-
-#[test]
-fn seals_after_a_restore_that_followed_a_move() {
-    assert_restore_does_not_cover_witness(|world| {
-        recover_nothing_lost(world)?;
-        world.inject_fault(Fault::MoveStores(1));
-        world.run_for(10_000)
-    });
-}
-
-#[test]
-fn seals_after_restarts_have_evicted_the_range_of_the_rollback() {
-    const ABSENCE_MS: u64 = 300_000;
-    let is_sealed = run_to_result(|world| {
-        let snapshot_ms = roll_back(world, false, ABSENCE_MS)?;
-        recover_nothing_lost(world)?;
-        for _ in 0..70 {
-            kill(world, list_replicas(world), 100);
-            world.run_for(3000)?;
-        }
-        restore_with_intact_stores(world, SHARED_BACKUP)?.expect("nothing shows the rollback");
-        world.run_for(snapshot_ms + LOST_HISTORY_MS + ABSENCE_MS + 5000 - world.now_ms)?;
-        Ok(world.find_seal().is_some())
-    });
-    assert!(is_sealed, "the restore covered a mark that the stores never passed");
 }
 
 #[test]
@@ -657,10 +478,10 @@ fn freezes_keys_when_only_a_replica_proves_the_lost_history() {
         cut_links(world, vec![witness], others, Cut::Drop, duration_ms);
         world.run_for(duration_ms)?;
         wait_for_seal(world)?;
-        skip_by_time(world, create_time_skip_request(world), snapshot_ms)?;
+        start_generation(world)?;
         list_key_statuses(world)
     });
-    assert_eq!(list_suspect_names(&statuses), [MAIN_KEY]);
+    assert_eq!(list_suspect_names(&statuses)[..1], [MAIN_KEY]);
 }
 
 /// Runs `continue_snapshot` twice, and `WITNESS` sees only the first history. The second one is longer,
@@ -696,14 +517,6 @@ fn restore_disks(world: &mut World) -> Outcome {
     recover_nothing_lost(world)
 }
 
-#[test]
-fn seals_on_a_lost_mark_whose_position_the_stores_repeated() {
-    for mutant in [Some(Mutant::RepeatsTerm), None] {
-        ACTIVE_MUTANT.set(mutant);
-        assert_eq!(is_sealed_after_two_histories(restore_disks), mutant.is_none(), "{mutant:?}");
-    }
-}
-
 fn revert_memory(world: &mut World, lag_duration_ms: u64) -> Outcome {
     drop_frames_in_flight(world)?;
     let nodes = [list_replicas(world), world.list_stores(), vec![NodeId::Signer(0)]].concat();
@@ -712,15 +525,12 @@ fn revert_memory(world: &mut World, lag_duration_ms: u64) -> Outcome {
 }
 
 #[test]
-fn seals_on_a_lost_mark_after_a_revert_with_a_clock_gap() {
-    assert!(is_sealed_after_two_histories(|world| revert_memory(world, 0)));
-}
-
-#[test]
-#[should_panic(expected = "known issue: a restore covers a lost mark of a repeated ballot")]
-fn known_issue_seals_on_a_lost_mark_after_a_revert_without_a_clock_gap() {
-    let is_sealed = is_sealed_after_two_histories(|world| revert_memory(world, 60_000));
-    assert!(is_sealed, "known issue: a restore covers a lost mark of a repeated ballot");
+fn shows_limit_of_a_lost_mark_whose_position_the_stores_passed() {
+    let scenarios: [Scenario; 3] =
+        [restore_disks, |world| revert_memory(world, 0), |world| revert_memory(world, 60_000)];
+    for (index, continue_snapshot) in scenarios.into_iter().enumerate() {
+        assert!(!is_sealed_after_two_histories(continue_snapshot), "scenario {index}");
+    }
 }
 
 /// `WITNESS` has a mark after `SHARED_BACKUP`, and is down for `absence_ms`, during `scenario` and a
@@ -739,12 +549,7 @@ fn find_seal_after_absence(
         restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
         assert!(world.now_ms < return_ms, "absence_ms {absence_ms} ended before the restore");
         world.run_for(return_ms + 5000 - world.now_ms)?;
-        let seal = world.find_seal().map(str::to_owned);
-        // The simulated operator does not skip by time with intact stores.
-        if seal.is_some() {
-            world.recover_restored(create_time_skip_request(world))?.expect("the skip is allowed");
-        }
-        Ok(seal)
+        Ok(world.find_seal().map(str::to_owned))
     })
 }
 
@@ -752,19 +557,6 @@ fn restart_replicas(world: &mut World, restart_count: usize) -> Outcome {
     (0..restart_count).try_for_each(|_| {
         kill(world, list_replicas(world), 100);
         world.run_for(3000)
-    })
-}
-
-fn refill_emptied_stores(world: &mut World) -> Outcome {
-    world.inject_fault(Fault::EraseDisks(world.list_stores()));
-    crate::refills_during_moves::refill_stores(world)?.expect("the disks are intact");
-    world.run_for(3000)
-}
-
-fn find_seal_after_refills(refill_count: usize) -> Option<String> {
-    find_seal_after_absence(60_000, |world| {
-        (0..refill_count).try_for_each(|_| refill_emptied_stores(world))?;
-        restart_replicas(world, 1)
     })
 }
 
@@ -778,7 +570,6 @@ fn restore_covers_a_mark_from_before_unrecorded_restarts() {
     }
 }
 
-/// Without one head, the first restore records no `passed_from`.
 #[test]
 fn second_restore_covers_a_mark_from_before_an_unrecorded_restart() {
     let seal = find_seal_after_absence(60_000, |world| {
@@ -791,8 +582,7 @@ fn second_restore_covers_a_mark_from_before_an_unrecorded_restart() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a head has only two jumps")]
-fn known_issue_restore_covers_a_mark_from_between_three_unrecorded_restarts() {
+fn restore_covers_a_mark_from_between_three_unrecorded_restarts() {
     let seal = find_seal_after_absence(60_000, |world| {
         world.end_faults();
         run_without_record_writes(world, |world| {
@@ -803,48 +593,48 @@ fn known_issue_restore_covers_a_mark_from_between_three_unrecorded_restarts() {
             restart_replicas(world, 2)
         })
     });
-    assert!(seal.is_none(), "known issue: a head has only two jumps");
-}
-
-#[test]
-#[should_panic(expected = "known issue: an evicted range seals the ledger")]
-fn known_issue_restore_covers_a_mark_from_before_64_restarts() {
-    let seal = find_seal_after_absence(300_000, |world| restart_replicas(world, 70));
-    assert!(seal.is_none(), "known issue: an evicted range seals the ledger");
-}
-
-#[test]
-fn restore_covers_a_mark_from_before_a_refill() {
-    assert_eq!(find_seal_after_refills(1), None);
-}
-
-#[test]
-fn restore_covers_a_mark_from_before_two_refills() {
-    assert_eq!(find_seal_after_refills(2), None);
-}
-
-#[test]
-fn restore_covers_a_mark_from_before_a_restore_and_a_refill() {
-    let seal = find_seal_after_absence(60_000, |world| {
-        restart_replicas(world, 1)?;
-        restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
-        world.run_for(1000)?;
-        refill_emptied_stores(world)
-    });
     assert_eq!(seal, None);
 }
 
 #[test]
-fn seals_after_a_restore_that_followed_a_refill() {
-    assert_restore_does_not_cover_witness(|world| {
-        recover_nothing_lost(world)?;
-        refill_emptied_stores(world)
+fn restore_covers_a_mark_from_before_64_restarts() {
+    let seal = find_seal_after_absence(300_000, |world| restart_replicas(world, 70));
+    assert_eq!(seal, None);
+}
+
+/// Empties every store, and starts a generation on the intact disks.
+fn replace_stores(world: &mut World) -> Outcome {
+    world.inject_fault(Fault::EraseDisks(world.list_stores()));
+    world.run_for(8000)?;
+    start_generation(world)?;
+    world.run_for(3000)
+}
+
+#[test]
+fn restore_covers_a_mark_from_before_one_or_two_generations() {
+    for generation_count in [1, 2] {
+        let seal = find_seal_after_absence(60_000, |world| {
+            (0..generation_count).try_for_each(|_| replace_stores(world))?;
+            restart_replicas(world, 1)
+        });
+        assert_eq!(seal, None, "generation_count {generation_count}");
+    }
+}
+
+#[test]
+fn restore_covers_a_mark_from_before_a_restore_and_a_generation() {
+    let seal = find_seal_after_absence(60_000, |world| {
+        restart_replicas(world, 1)?;
+        restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
+        world.run_for(1000)?;
+        replace_stores(world)
     });
+    assert_eq!(seal, None);
 }
 
 /// `WITNESS` has a mark of a restored history. Returns the seal that it causes after a second restore,
-/// a refill of every store, and `restore_count` more restores.
-fn find_seal_after_restores_around_a_refill(restore_count: usize) -> Option<String> {
+/// a generation, and `restore_count` more restores.
+fn find_seal_after_restores_around_a_generation(restore_count: usize) -> Option<String> {
     find_seal_after_absence(120_000, |world| {
         world.end_faults();
         restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
@@ -853,7 +643,7 @@ fn find_seal_after_restores_around_a_refill(restore_count: usize) -> Option<Stri
         kill(world, vec![WITNESS], 90_000);
         restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
         world.run_for(3000)?;
-        refill_emptied_stores(world)?;
+        replace_stores(world)?;
         for _ in 1..restore_count {
             restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
             world.run_for(3000)?;
@@ -863,20 +653,19 @@ fn find_seal_after_restores_around_a_refill(restore_count: usize) -> Option<Stri
 }
 
 #[test]
-fn restore_covers_a_restored_mark_from_before_a_restore_and_a_refill() {
-    assert_eq!(find_seal_after_restores_around_a_refill(1), None);
+fn restore_covers_a_restored_mark_from_before_a_restore_and_a_generation() {
+    assert_eq!(find_seal_after_restores_around_a_generation(1), None);
 }
 
 #[test]
-fn second_restore_covers_a_mark_from_before_a_restore_and_a_refill() {
-    assert_eq!(find_seal_after_restores_around_a_refill(2), None);
+fn second_restore_covers_a_mark_from_before_a_restore_and_a_generation() {
+    assert_eq!(find_seal_after_restores_around_a_generation(2), None);
 }
 
-/// Each head is new, so its only jump has no previous position. The records have the refill's range.
 #[test]
-fn second_restore_covers_a_mark_from_before_a_refill() {
+fn second_restore_covers_a_mark_from_before_a_generation() {
     let seal = find_seal_after_absence(60_000, |world| {
-        refill_emptied_stores(world)?;
+        replace_stores(world)?;
         restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
         world.run_for(5000)
     });

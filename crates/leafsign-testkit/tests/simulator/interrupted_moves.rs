@@ -1,4 +1,4 @@
-//! A restore after an interrupted move needs no skip by time while the stores are intact.
+//! A restore after an interrupted move needs no generation while the stores are intact.
 
 use leafsign_protocol::operator::{OperatorError, RecoveryPlan, RestoreRequest, StoresAssertion};
 use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, World, run_scenario};
@@ -30,14 +30,6 @@ pub fn stall_fill(
     Ok(())
 }
 
-fn lose_disks(world: &mut World, store_set: usize) -> Outcome {
-    drop_frames_in_flight(world)?;
-    world.configure_stores(store_set);
-    world.inject_fault(Fault::EraseDisks(world.list_nodes()));
-    world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
-    wait_for_seal(world).map(drop)
-}
-
 fn restore(
     world: &mut World,
     stores: StoresAssertion,
@@ -46,7 +38,7 @@ fn restore(
 }
 
 fn restore_and_sign(world: &mut World, store_set: usize) -> Outcome {
-    lose_disks(world, store_set)?;
+    replace_disks(world, store_set, 0)?;
     assert_refused(restore(world, StoresAssertion::Unstated)?, "--stores-intact");
     restore(world, StoresAssertion::Intact)?.expect("the stores are intact");
     world.run_for(UNSEAL_NOTICE_MS)?;
@@ -62,7 +54,7 @@ fn restores_with_intact_stores_between_retirement_and_fill() {
         let report = run_scenario(0, create_settings(), |world| {
             keep_signing(world, 2000)?;
             stall_fill(world, store_set, store_indexes.clone(), 2000)?;
-            lose_disks(world, 0)?;
+            replace_disks(world, 0, 0)?;
             assert_refused(restore(world, StoresAssertion::Intact)?, "moved to other stores");
             restore_and_sign(world, store_set)?;
             // The restore has finished the fill.
@@ -92,12 +84,12 @@ fn retires_nothing_for_a_destination_that_refuses_writes() {
         keep_signing(world, 3000)?;
         assert!(!world.get_counters().contains_key("move.Retiring"));
         // The placeholders must not make the destination look like an unfilled one.
-        lose_disks(world, DESTINATION)?;
+        replace_disks(world, DESTINATION, 0)?;
         assert_refused(
             restore(world, StoresAssertion::Intact)?,
             "lost their heads or their record",
         );
-        lose_disks(world, 0)?;
+        replace_disks(world, 0, 0)?;
         restore(world, StoresAssertion::Intact)?.map(drop).expect("the old stores are valid");
         Ok(())
     });
@@ -118,12 +110,10 @@ fn inherits_nothing_into_a_destination_that_was_used() {
             keep_signing(world, 2000)?;
             drop_frames_in_flight(world)?;
             world.inject_fault(damage((3..6).map(NodeId::Store).collect()));
-            lose_disks(world, DESTINATION)?;
+            replace_disks(world, DESTINATION, 0)?;
             reply = Some(restore(world, StoresAssertion::Intact)?);
-            let request =
-                RestoreRequest { stores: StoresAssertion::Lost, ..world.create_restore_request() };
             world.inject_fault(Fault::EraseDisks((3..6).map(NodeId::Store).collect()));
-            world.recover_restored(request).map(drop)
+            start_generation(world).map(drop)
         });
         assert_eq!(report.violation, None);
         assert_refused(reply.unwrap(), "--stores-lost");
@@ -153,7 +143,7 @@ fn signing_continues_while_one_new_store_refuses_the_fill() {
 fn restores_from_a_destination_of_which_only_a_majority_was_filled() {
     assert_passes(&create_settings(), |world| {
         sign_during_partial_fill(world)?;
-        lose_disks(world, DESTINATION)?;
+        replace_disks(world, DESTINATION, 0)?;
         refuse_writes(world, vec![5], 0);
         restore(world, StoresAssertion::Intact)?.expect("the stores are intact");
         world.run_for(UNSEAL_NOTICE_MS)?;

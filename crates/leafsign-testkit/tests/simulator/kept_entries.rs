@@ -2,12 +2,13 @@
 
 use leafsign_protocol::admin::AdminReply;
 use leafsign_protocol::admin::{AdminRequest, TeamUpdate};
-use leafsign_protocol::operator::{OperatorRequest, RestoreRequest};
+use leafsign_protocol::operator::RestoreRequest;
 use leafsign_protocol::{ErrorCode, TokenHash};
 use leafsign_testkit::simulator::{
     Answer, Fault, MAIN_KEY, NodeId, Request, TEAM, World, run_scenario,
 };
 
+use crate::generations::{SECTOR_STARTS, get_first_unused_leaf};
 use crate::rollbacks::sign_after_snapshot;
 use crate::script::*;
 
@@ -112,8 +113,7 @@ fn keeps_the_last_binding_if_the_heads_show_its_commit() {
 
 /// The heads' marks are beyond the log, so they cannot show that they continue its last entry.
 #[test]
-#[should_panic(expected = "known issue: a restore drops a binding whose commit nothing shows")]
-fn known_issue_restore_keeps_the_last_binding_of_a_snapshot() {
+fn shows_limit_of_a_last_binding_whose_commit_nothing_proves() {
     let mut is_kept = false;
     let report = run_scenario(0, create_settings(), |world| {
         keep_signing(world, 1500)?;
@@ -123,7 +123,7 @@ fn known_issue_restore_keeps_the_last_binding_of_a_snapshot() {
         is_replayed(world, request).map(|it| is_kept = it)
     });
     assert_eq!(report.violation, None);
-    assert!(is_kept, "known issue: a restore drops a binding whose commit nothing shows");
+    assert!(!is_kept, "the restore kept a binding whose commit nothing shows");
 }
 
 /// Rolls back all replicas but `ledger-0`, which then has the only copy of the returned request's
@@ -177,29 +177,25 @@ fn refuses_to_abandon_a_replica_that_answers_with_a_higher_log() {
 }
 
 #[test]
-fn advises_repeating_an_interrupted_refill() {
+fn repeats_an_interrupted_generation_and_keeps_the_bindings() {
     assert_passes(&create_settings(), |world| {
         keep_signing(world, 1000)?;
+        let request = world.create_sign_request(MAIN_KEY);
+        assert!(!is_replayed(world, request.clone())?);
+        world.run_for(300)?;
         world.inject_fault(Fault::EraseDisks(world.list_stores()[..2].to_vec()));
         world.run_for(12_000)?;
         let count_writes = |world: &World| world.get_counters()["head_writes"];
         let claimed_count = count_writes(world) + 3;
-        for slot in world.list_slots() {
-            world.send_to_replica(
-                slot,
-                OperatorRequest::RefillStores {
-                    are_stores_lost: true,
-                    old_stores: Default::default(),
-                },
-            );
-        }
+        world.start_restore_on_every_replica(world.create_generation_request());
         assert!(world.run_until(5000, |world| count_writes(world) >= claimed_count)?);
         refuse_writes(world, vec![2], 8000);
         world.run_for(14_000)?;
         let advice = wait_for_seal(world)?;
-        assert!(advice.contains("refill-stores"), "{advice}");
+        assert!(advice.contains("--restored"), "{advice}");
         world.wait_for_recovery()?;
-        assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
+        assert_eq!(get_first_unused_leaf(world, MAIN_KEY)? / 1024, SECTOR_STARTS[0] / 1024);
+        assert!(is_replayed(world, request)?, "the generation dropped the binding");
         Ok(())
     });
 }
@@ -226,8 +222,7 @@ fn create_token(world: &mut World) -> Outcome<Option<Answer>> {
 
 /// No disk and no store has held that secret's hash.
 #[test]
-#[should_panic(expected = "known issue: a revoked secret is registered again after a restore")]
-fn known_issue_restore_refuses_a_secret_that_the_lost_history_revoked() {
+fn shows_limit_of_a_secret_that_only_the_lost_history_revoked() {
     let answer = crate::divergence::run_to_result(|world| {
         let Some(Answer::Admin(AdminReply::Token(token), _)) = create_token(world)? else {
             panic!("expected a token")
@@ -236,8 +231,5 @@ fn known_issue_restore_refuses_a_secret_that_the_lost_history_revoked() {
         restore_backup(world, 0)?;
         create_token(world)
     });
-    assert!(
-        matches!(answer, Some(Answer::Refusal(_))),
-        "known issue: a revoked secret is registered again after a restore"
-    );
+    assert!(matches!(answer, Some(Answer::Admin(..))), "{answer:?}");
 }

@@ -2,10 +2,9 @@
 
 use leafsign_protocol::admin::{AdminRequest, TeamSpec};
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
-use leafsign_protocol::operator::{RestoreRequest, StoresAssertion};
 use leafsign_testkit::simulator::{
-    AlteredState, Answer, Cut, Fault, MAIN_KEY, NodeId, Property, Request, Settings, TEAM,
-    Violation, World, create_quota_update, run_scenario,
+    AlteredState, Answer, Cut, Fault, MAIN_KEY, NodeId, Noise, Property, Request, Settings, TEAM,
+    World, create_quota_update, run_scenario,
 };
 
 use crate::rollbacks::sign_after_snapshot;
@@ -19,9 +18,49 @@ fn deny_rollback_of_everything(world: &mut World) -> Outcome {
 }
 
 #[test]
-fn exempts_stores_that_were_rolled_back_with_everything_else_if_the_operator_denies_it() {
+fn shows_limit_of_a_false_nothing_lost_after_everything_went_back() {
     let name = "exemption.UnreportedStoreRollback";
     assert_counted(name, &create_settings(), deny_rollback_of_everything);
+}
+
+#[test]
+fn catches_a_reuse_between_generations_after_an_exempt_one() {
+    let report = run_scenario(0, create_settings(), |world| {
+        // The lost branch leases more than the ceiling of the history that replaces it.
+        world.inject_fault(Fault::TakeSnapshot);
+        keep_signing(world, 8000)?;
+        drop_frames_in_flight(world)?;
+        world.inject_fault(Fault::RestoreDisks { nodes: world.list_endpoints(), snapshot: 0 });
+        wait_for_seal(world)?;
+        recover_nothing_lost(world)?;
+        sign(world, MAIN_KEY)?;
+        assert!(world.get_counters().contains_key("exemption.UnreportedStoreRollback"));
+        ACTIVE_MUTANT.set(Some(Mutant::RecoversWithoutSkip));
+        replace_disks(world, 0, 0)?;
+        start_generation(world).map(drop)
+    });
+    ACTIVE_MUTANT.set(None);
+    let violation = report.violation.expect("no limit covers another generation");
+    assert!(violation.description.contains("a cold start resumes key main"), "{violation}");
+}
+
+/// A duplicate of the request that created a head arrives after its store was emptied.
+#[test]
+fn shows_limit_of_a_duplicated_request_that_recreates_an_object() {
+    assert_counted("recreated_objects", &create_settings(), |world| {
+        let until_ms = world.now_ms + 500;
+        let noise = Noise {
+            duplication_rate: 100,
+            max_reordering_delay_ms: 5000,
+            until_ms,
+            ..Noise::default()
+        };
+        world.inject_fault(Fault::AddNoise(noise));
+        move_stores(world, 4)?;
+        keep_signing(world, 500)?;
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Store(4)]));
+        world.run_for(6000)
+    });
 }
 
 #[test]
@@ -112,7 +151,7 @@ fn recovers_with_a_new_key_if_the_main_key_is_exhausted() {
 }
 
 /// Rolls two replicas back with the stores of their heads. The third has missed the lost entries.
-fn assert_tolerates_rollback_of_most_heads(store_count: usize) {
+fn assert_rollback_of_most_heads_forks(store_count: usize) {
     let report =
         run_scenario(0, Settings { store_count, signer_count: 2, ..create_settings() }, |world| {
             keep_signing(world, 2000)?;
@@ -130,56 +169,15 @@ fn assert_tolerates_rollback_of_most_heads(store_count: usize) {
             try_sign_within(world, 5000).map(drop)
         });
     assert_eq!(report.violation, None);
-    assert!(
-        !report.counters.contains_key("limit.UnreportedStoreRollback"),
-        "known issue: a second history commits on the old heads"
-    );
+    assert!(report.counters.contains_key("limit.UnreportedStoreRollback"), "{report:?}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a second history commits on the old heads")]
-fn known_issue_two_stores_go_back_with_their_replicas() {
-    assert_tolerates_rollback_of_most_heads(3);
+fn shows_limit_of_two_stores_that_go_back_with_their_replicas() {
+    assert_rollback_of_most_heads_forks(3);
 }
 
 #[test]
-#[should_panic(expected = "known issue: a second history commits on the old heads")]
-fn known_issue_store_of_most_heads_goes_back_with_their_replicas() {
-    assert_tolerates_rollback_of_most_heads(1);
-}
-
-/// The clone shares no node or store with the original, so it runs first, and a snapshot of everything
-/// then returns to the original.
-#[test]
-#[should_panic(expected = "known issue: the skip by time ends below the clone's leaves")]
-fn known_issue_skip_by_time_covers_a_clone_on_copied_stores() {
-    let restore_and_sign = |world: &mut World, backup, request| -> Outcome {
-        drop_frames_in_flight(world)?;
-        world.inject_fault(Fault::EraseDisks(world.list_nodes()));
-        world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup });
-        wait_for_seal(world)?;
-        world.recover_restored(request)?.expect("the restore is accepted");
-        world.run_for(UNSEAL_NOTICE_MS)?;
-        sign(world, MAIN_KEY)
-    };
-    let create_request = |world: &World| RestoreRequest {
-        stores: StoresAssertion::Lost,
-        ..world.create_restore_request()
-    };
-    let report = run_scenario(0, create_settings(), |world| {
-        world.inject_fault(Fault::TakeSnapshot);
-        let original_request = create_request(world);
-        restore_and_sign(world, 0, create_request(world))?;
-        take_backup(world)?;
-        restore_and_sign(world, 1, create_request(world))?;
-        drop_frames_in_flight(world)?;
-        world.inject_fault(Fault::RestoreDisks { nodes: world.list_endpoints(), snapshot: 0 });
-        restore_and_sign(world, 0, original_request)
-    });
-    let is_below = |it: &Violation| it.description.contains("a cold start resumes key main");
-    assert!(
-        !report.violation.as_ref().is_some_and(is_below),
-        "known issue: the skip by time ends below the clone's leaves"
-    );
-    assert_eq!(report.violation, None);
+fn shows_limit_of_the_only_store_that_goes_back_with_most_replicas() {
+    assert_rollback_of_most_heads_forks(1);
 }

@@ -117,7 +117,7 @@ fn names_a_key_that_the_restored_disks_lack() {
 }
 
 #[test]
-fn names_a_key_that_a_skip_by_time_would_exhaust() {
+fn names_a_key_that_a_generation_would_exhaust() {
     assert_passes(&create_settings(), |world| {
         create_key(world, KEY_NAME, "h5w2")?;
         world.run_for(300)?;

@@ -7,15 +7,16 @@ mod delayed_copies;
 mod divergence;
 mod entry_hashes;
 mod failover;
-mod forced_moves;
+mod generations;
 mod interrupted_moves;
 mod kept_entries;
 mod limits;
 mod liveness;
+mod losses_during_moves;
 mod lost_keys;
 mod moves;
 mod mutants;
-mod refills_during_moves;
+mod old_stores;
 mod regressions;
 mod returning_replica;
 mod reverted_leader;
@@ -24,14 +25,13 @@ mod revocations;
 mod rollbacks;
 mod script;
 mod seals;
+mod sectors_upgrade;
 mod slow_disks;
 mod slow_links;
 mod slowest_request;
 mod stalls;
-mod store_credentials;
 mod store_responses;
 mod team_limits;
-mod time_skips;
 mod unhealthy_leaders;
 
 use leafsign_testkit::simulator::{run_seed, run_seeds};
@@ -44,19 +44,18 @@ fn keeps_the_promises_under_random_faults() {
     assert!(summary.violations.is_empty(), "{}", summary.describe_violations());
     for name in [
         "accepted_key_losses",
-        "careless_refills",
         "catch_ups",
-        "cold_start.refill",
+        "cold_start.generation",
         "cold_start.restored",
-        "cold_start.stores_lost",
         "confirmed_updates",
         "created_heads",
         "durability_checks",
         "exemption.RetryChanged.LostInRestore",
-        "fault.ForceMove",
         "fault.MoveStores",
         "fault.RevertConfiguration",
         "identical_retries",
+        "interrupted_generations",
+        "keys_without_sectors",
         "raised_versions",
         "refills",
         "refused_updates",
@@ -64,6 +63,9 @@ fn keeps_the_promises_under_random_faults() {
         "replica_stopped_by_disk_fault",
         "replica_stopped_by_divergence",
         "revocations",
+        "second_clusters",
+        "signatures.recovered_key",
+        "signatures.recovered_later_key",
         "signatures_withheld",
         "single_store_rollbacks",
         "stale_fencing_tokens",

@@ -1,9 +1,10 @@
 //! A move to other stores is safe to interrupt at every step.
 
-use leafsign_protocol::Slot;
-use leafsign_protocol::operator::{OperatorRequest, RestoreRequest, StoresAssertion};
+use leafsign_protocol::mutants::Mutant;
+use leafsign_protocol::operator::{MoveOptions, OperatorRequest, RestoreRequest, StoresAssertion};
+use leafsign_protocol::{Appended, Slot};
 use leafsign_testkit::simulator::{
-    Build, CopySource, Cut, Fault, MAIN_KEY, NodeId, Settings, Stop, World, run_scenario,
+    Build, CopySource, Cut, Fault, MAIN_KEY, NodeId, Property, Settings, Stop, World, run_scenario,
 };
 use rayon::prelude::*;
 
@@ -205,8 +206,8 @@ fn restores_during_a_move_without_the_old_stores_only_if_they_are_declared_lost(
         let plan_request = OperatorRequest::PlanRestore(request.clone());
         let error = world.call_replica(Slot(0), plan_request)?.expect_err("no head can be read");
         assert!(error.to_string().contains("s3://store-0"), "{error}");
-        let request = RestoreRequest { stores: StoresAssertion::Lost, ..request };
-        world.recover_restored(request)?.expect("the operator's word replaces the old heads");
+        let request = world.create_generation_request();
+        world.recover_restored(request)?.expect("a generation needs no old head");
         world.run_for(UNSEAL_NOTICE_MS)?;
         sign(world, MAIN_KEY)
     });
@@ -241,8 +242,7 @@ fn starts_an_epoch_whose_followers_still_have_heads_in_the_old_stores() {
         wait_for_seal(world)?;
         // The followers' catch-up outlasts the leader's wait for a quorum.
         world.inject_fault(Fault::LimitBandwidth { bytes_per_ms: 20, duration_ms: 20_000 });
-        let stores = StoresAssertion::Lost;
-        let request = RestoreRequest { stores, ..world.create_restore_request() };
+        let request = world.create_generation_request();
         world.recover_restored(request)?.expect("the new epoch serves");
         Ok(())
     });
@@ -378,4 +378,54 @@ fn check_resumed_coordinator(next_coordinator: Slot) {
         });
         assert_eq!(report.violation, None, "delay_ms {delay_ms}, take_over {take_over}");
     }
+}
+
+#[test]
+fn resumed_replica_does_not_repeat_an_answered_move() {
+    let mut settings = create_settings();
+    // A replica forgets its proposals after a longer pause.
+    settings.timing.max_pause_ms = 5000;
+    assert_caught(Mutant::RepeatsStoreCommand, Property::Stability, settings, |world| {
+        sign(world, MAIN_KEY)?;
+        let slot = rank_slots(world)[1];
+        let urls = (3..6).map(|index| format!("s3://store-{index}")).collect();
+        world.configure_stores(2);
+        world.send_to_replica(
+            slot,
+            OperatorRequest::MoveStores { urls, options: Default::default() },
+        );
+        world.run_for(10)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        assert!(world.run_until(5000, World::is_move_finished)?);
+        move_stores(world, 0)?;
+        let move_count = world.get_counters()["move.Retiring"];
+        let nodes = vec![NodeId::Replica(slot)];
+        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 0 });
+        world.run_for(5000)?;
+        assert_eq!(world.get_counters()["move.Retiring"], move_count);
+        Ok(())
+    });
+}
+
+#[test]
+fn advises_the_restore_of_data_from_before_a_move_whose_old_stores_are_gone() {
+    assert_passes(&create_settings(), |world| {
+        move_stores(world, 2)?;
+        isolate(world, (0..3).map(NodeId::Store).collect(), 60_000);
+        world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
+        assert!(wait_for_seal(world)?.contains("--restored"));
+        recover_restored(world).map(drop)
+    });
+}
+
+#[test]
+fn refuses_the_forced_move_of_release_0_4() {
+    assert_passes(&create_settings(), |world| {
+        let urls = (3..6).map(|index| format!("s3://store-{index}")).collect();
+        let options = Appended(MoveOptions { are_stores_lost: true, ..MoveOptions::default() });
+        let reply = world.call_coordinator(OperatorRequest::MoveStores { urls, options })?.1;
+        assert_refused(reply, "--generation");
+        assert!(!world.get_counters().contains_key("move.Retiring"));
+        Ok(())
+    });
 }

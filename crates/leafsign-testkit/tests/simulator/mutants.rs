@@ -20,12 +20,6 @@ use crate::script::*;
 
 const SIGNER: NodeId = NodeId::Signer(0);
 
-/// Restores a backup after the loss of every disk and store.
-fn restore_without_stores(world: &mut World, backup: usize) -> Outcome {
-    world.inject_fault(Fault::EraseDisks(world.list_stores()));
-    restore_backup(world, backup)
-}
-
 /// Makes the leader log a binding that never commits, and copies the disks as snapshot 1. The next
 /// leader gives the same leaf to another request. Returns the first request.
 fn replace_uncommitted_binding(world: &mut World) -> Outcome<Request> {
@@ -147,38 +141,6 @@ fn catches_a_follower_that_commits_an_earlier_term() {
     ACTIVE_MUTANT.set(Some(Mutant::CommitsEarlierTermOnFollower));
     assert_eq!(count_commits_after_later_acknowledgements(), 2);
     ACTIVE_MUTANT.set(None);
-}
-
-#[test]
-fn catches_a_restore_that_ignores_the_receipt() {
-    assert_caught(Mutant::IgnoresReceipt, Property::Accounting, create_settings(), |world| {
-        // The older backup jumps further than the newer one.
-        world.run_for(20_000)?;
-        take_backup(world)?;
-        restore_without_stores(world, 0)?;
-        sign(world, MAIN_KEY)?;
-        restore_without_stores(world, 1)
-    });
-}
-
-#[test]
-fn catches_a_receipt_that_drops_absent_keys() {
-    assert_caught(
-        Mutant::DropsAbsentKeysFromReceipt,
-        Property::Accounting,
-        create_settings(),
-        |world| {
-            create_key(world, "late", "h10w2/h5w2")?;
-            world.run_for(300)?;
-            take_backup(world)?;
-            world.run_for(30_000)?;
-            take_backup(world)?;
-            restore_without_stores(world, 1)?;
-            sign(world, "late")?;
-            restore_without_stores(world, 0)?;
-            restore_without_stores(world, 2)
-        },
-    );
 }
 
 #[test]

@@ -139,8 +139,7 @@ fn random_rollbacks_of_one_store_fork_a_ledger_that_trusts_its_heads() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a memory snapshot that resumes with its store")]
-fn known_issue_memory_and_store_of_a_region_go_back_without_a_clock_gap() {
+fn shows_limit_of_a_memory_snapshot_that_goes_back_with_its_store_without_a_clock_gap() {
     let settings = crate::seals::create_tolerant_settings(3);
     for report in run_on_seeds(&settings, |world| {
         keep_signing(world, 2000)?;
@@ -151,10 +150,8 @@ fn known_issue_memory_and_store_of_a_region_go_back_without_a_clock_gap() {
         world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 0 });
         world.run_for(5000)
     }) {
-        assert!(
-            !report.counters.contains_key("limit.UnreportedStoreRollback"),
-            "known issue: a memory snapshot that resumes with its store commits a second history"
-        );
+        assert_eq!(report.violation, None);
+        assert!(report.counters.contains_key("limit.UnreportedStoreRollback"), "{report:?}");
     }
 }
 

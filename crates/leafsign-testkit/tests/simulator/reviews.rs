@@ -2,9 +2,9 @@
 //! journal/heads-review.md describes each case.
 
 use leafsign_ledger::reservations::ObjectName;
-use leafsign_protocol::operator::{OperatorError, OperatorRequest};
+use leafsign_protocol::operator::OperatorError;
 use leafsign_testkit::simulator::{
-    Build, Cut, Fault, MAIN_KEY, NodeId, Settings, World, run_scenario,
+    Build, Cut, Fault, MAIN_KEY, NodeId, Settings, World, create_refill_request, run_scenario,
 };
 
 use crate::script::*;
@@ -23,15 +23,15 @@ fn sign_without_one_follower(world: &mut World) -> Outcome<NodeId> {
     Ok(nodes[1])
 }
 
-/// Sends `refill-stores --stores-lost` to each replica, although the stores are intact.
+/// Sends both requests of `refill-stores` to each replica, although the stores are intact.
 fn assert_refill_is_refused(world: &mut World) -> Outcome {
     wait_for_seal(world)?;
     world.run_for(8000)?;
     let mut is_refused = false;
-    for slot in world.list_slots() {
-        let request =
-            OperatorRequest::RefillStores { are_stores_lost: true, old_stores: Default::default() };
-        let reply = world.call_replica(slot, request)?;
+    for (slot, are_stores_lost) in
+        world.list_slots().into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let reply = world.call_replica(slot, create_refill_request(are_stores_lost))?;
         assert!(reply.is_err(), "{slot} resumed a log that was rolled back");
         is_refused |= matches!(reply, Err(OperatorError::Refused(_)));
     }
@@ -155,13 +155,7 @@ fn refills_no_old_ceilings_from_a_resumed_leader() {
             snapshot: 0,
             lag_duration_ms: 60_000,
         });
-        world.send_to_replica(
-            slots[0],
-            OperatorRequest::RefillStores {
-                are_stores_lost: false,
-                old_stores: Default::default(),
-            },
-        );
+        world.send_to_replica(slots[0], create_refill_request(false));
         world.run_for(1000)?;
         world.end_faults();
         isolate(world, vec![first], 40_000);

@@ -8,6 +8,7 @@ use leafsign_testkit::simulator::{
 };
 
 use crate::failover::create_regional_settings;
+use crate::generations::{SECTOR_STARTS, get_first_unused_leaf};
 use crate::script::*;
 
 const LOST_HISTORY_MS: u64 = 2000;
@@ -56,7 +57,7 @@ fn refuses_nothing_lost_after_all_disks_go_back() {
         world.inject_fault(Fault::RestoreDisks { nodes: world.list_nodes(), snapshot: 0 });
         wait_for_seal(world)?;
         assert_refused(world.recover_nothing_lost()?, "rolled back");
-        assert!(!recover_restored(world)?.voids_bindings);
+        recover_restored(world)?;
         keep_signing(world, 1000)
     });
 }
@@ -77,7 +78,6 @@ fn seals_rolled_back_disks_although_a_signer_that_was_cut_off_survives() {
 fn repeats_a_restore_on_clean_machines_with_false_answers_and_wrong_clocks() {
     assert_safe(|world| {
         sign_after_snapshot(world)?;
-        let mut earlier_receipt = None;
         for (stores, offset_ms) in [
             (StoresAssertion::Intact, -45_000),
             (StoresAssertion::Lost, 0),
@@ -91,15 +91,11 @@ fn repeats_a_restore_on_clean_machines_with_false_answers_and_wrong_clocks() {
             });
             world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 1 });
             wait_for_seal(world)?;
-            // The second restore has the first one's receipt, and so has the third.
-            let request = RestoreRequest {
-                stores,
-                no_earlier_restore: earlier_receipt.is_none(),
-                earlier_receipt: earlier_receipt.clone(),
-                ..RestoreRequest::default()
+            let request = match stores {
+                StoresAssertion::Lost => world.create_generation_request(),
+                _ => RestoreRequest { stores, ..RestoreRequest::default() },
             };
-            let plan = world.recover_restored(request)?.expect("no node knows better");
-            earlier_receipt = earlier_receipt.or(plan.receipt);
+            world.recover_restored(request)?.expect("no node knows better");
             world.run_for(UNSEAL_NOTICE_MS)?;
             keep_signing(world, 2000)?;
         }
@@ -360,15 +356,15 @@ fn refills_an_emptied_store_without_skipping_a_leaf() {
 }
 
 #[test]
-fn advises_a_refill_of_two_emptied_stores_and_skips_no_leaf() {
-    assert_counted("cold_start.refill", &create_settings(), |world| {
+fn advises_a_generation_after_two_stores_were_emptied() {
+    assert_counted("cold_start.generation", &create_settings(), |world| {
         keep_signing(world, 1000)?;
         world.inject_fault(Fault::EraseDisks(world.list_stores()[..2].to_vec()));
         assert_no_signature(world, 0)?;
         let advice = wait_for_seal(world)?;
-        assert!(advice.contains("Do not restart") && advice.contains("refill-stores"), "{advice}");
-        world.wait_for_recovery()?;
-        assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
+        assert!(advice.contains("--generation"), "{advice}");
+        start_generation(world)?;
+        assert_eq!(get_first_unused_leaf(world, MAIN_KEY)?, SECTOR_STARTS[0]);
         Ok(())
     });
 }
@@ -390,14 +386,14 @@ fn refuses_nothing_lost_when_the_stores_went_further_back_than_the_disks() {
 }
 
 #[test]
-fn skips_no_leaf_when_only_the_stores_went_back_and_a_signer_survives() {
+fn advises_a_generation_when_only_the_stores_went_back() {
     assert_safe(|world| {
         sign_after_snapshot(world)?;
         kill(world, list_replicas(world), 100);
         world.inject_fault(Fault::RestoreDisks { nodes: world.list_stores(), snapshot: 0 });
-        assert!(wait_for_seal(world)?.contains("refill-stores"));
-        world.wait_for_recovery()?;
-        assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
+        assert!(wait_for_seal(world)?.contains("--generation"));
+        start_generation(world)?;
+        assert_eq!(get_first_unused_leaf(world, MAIN_KEY)?, SECTOR_STARTS[0]);
         Ok(())
     });
 }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use leafsign_ledger::consensus::{Config, Entry, Log, Members, Raft};
+use leafsign_ledger::reservations::ObjectName;
 use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_protocol::admin::{AdminReply, AdminRequest, KeyStatus};
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
-use leafsign_protocol::operator::{OperatorError, RecoveryPlan};
+use leafsign_protocol::operator::{OperatorError, RecoveryPlan, RestoreRequest, StoresAssertion};
 use leafsign_protocol::{Ballot, ReplicaId, Slot, Term};
 use leafsign_testkit::simulator::{
     Answer, Copies, CopySource, Cut, Fault, MAIN_KEY, NodeId, Property, Report, Request, Settings,
@@ -60,8 +61,9 @@ pub fn run_on_seeds(settings: &Settings, scenario: Scenario) -> impl Iterator<It
 }
 
 /// Asserts that no seed violates a promise or needs a stated limit.
-pub fn assert_passes(settings: &Settings, scenario: Scenario) {
-    for (seed, report) in run_on_seeds(settings, scenario).enumerate() {
+pub fn assert_passes(settings: &Settings, scenario: impl Fn(&mut World) -> Outcome) {
+    for seed in 0..SEED_COUNT {
+        let report = run_scenario(seed, settings.clone(), &scenario);
         assert_eq!(report.violation, None, "seed {seed}");
         let is_limit = |name: &String| name.starts_with("limit.");
         assert!(!report.counters.keys().any(is_limit), "{report:?}");
@@ -252,6 +254,27 @@ pub fn refuse_writes(world: &mut World, store_indexes: Vec<usize>, duration_ms: 
     world.inject_fault(Fault::DegradeStores { store_indexes, degradation });
 }
 
+pub fn refuse_record_writes(world: &mut World, duration_ms: u64) {
+    let degradation = StoreDegradation {
+        refuses_record_writes: true,
+        until_ms: world.now_ms + duration_ms,
+        ..StoreDegradation::default()
+    };
+    world.inject_fault(Fault::DegradeStores { store_indexes: vec![0, 1, 2], degradation });
+}
+
+pub fn delete_heads(world: &mut World) {
+    for slot in world.list_slots() {
+        world.delete_object(get_head_store(NodeId::Replica(slot)), ObjectName::Head(slot.0));
+    }
+}
+
+pub fn move_stores(world: &mut World, store_set: usize) -> Outcome {
+    world.inject_fault(Fault::MoveStores(store_set));
+    assert!(world.run_until(30_000, World::is_move_finished)?, "the move did not finish");
+    Ok(())
+}
+
 /// Returns the cause of the seal.
 pub fn wait_for_seal(world: &mut World) -> Outcome<String> {
     // Statuses from before the fault are replaced first.
@@ -265,6 +288,27 @@ pub fn recover_restored(world: &mut World) -> Outcome<RecoveryPlan> {
     let plan =
         world.recover_restored(world.create_restore_request())?.expect("the restore is allowed");
     world.run_for(UNSEAL_NOTICE_MS).map(|()| plan)
+}
+
+/// Runs `recover --restored --stores-lost` with the next number.
+pub fn start_generation(world: &mut World) -> Outcome<RecoveryPlan> {
+    let plan =
+        world.recover_restored(world.create_generation_request())?.expect("the generation starts");
+    world.run_for(UNSEAL_NOTICE_MS).map(|()| plan)
+}
+
+/// Runs `recover --restored --stores-intact`, whether or not that is true.
+pub fn restore_on_intact_stores(world: &mut World) -> Outcome<Result<RecoveryPlan, OperatorError>> {
+    world.recover_restored(RestoreRequest { stores: StoresAssertion::Intact, ..Default::default() })
+}
+
+/// Erases every node, starts the replicas on `store_set` with `backup`, and waits for the seal.
+pub fn replace_disks(world: &mut World, store_set: usize, backup: usize) -> Outcome {
+    drop_frames_in_flight(world)?;
+    world.configure_stores(store_set);
+    world.inject_fault(Fault::EraseDisks(world.list_nodes()));
+    world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup });
+    wait_for_seal(world).map(drop)
 }
 
 pub fn recover_nothing_lost(world: &mut World) -> Outcome {

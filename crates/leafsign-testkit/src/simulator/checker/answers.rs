@@ -9,7 +9,7 @@ use leafsign_protocol::signer::SignRequest;
 use leafsign_protocol::{Mark, MessageDigest};
 use leafsign_signer::jobs::{SignJobError, Signature};
 
-use super::{Checker, Observation, ReturnedSignature};
+use super::{Checker, Observation, ReturnedSignature, get_generation};
 use crate::simulator::call::{Answer, Call, Request};
 use crate::simulator::report::{Property, Violation, ensure};
 
@@ -99,6 +99,14 @@ impl Checker {
         let binding = self.history.find_binding(request_id, leaf, observation.mark);
         let binding = binding.map_or(observation.mark, |binding| binding.mark);
         record.returned_leaves.entry((leaf, binding)).or_insert(now_ms);
+        let generations = [record.sectors.first_generation, get_generation(binding)];
+        if generations[1] > generations[0] {
+            self.count_event(if generations[0] > 0 {
+                "signatures.recovered_later_key"
+            } else {
+                "signatures.recovered_key"
+            });
+        }
         for (level_index, level) in parsed.levels().iter().enumerate() {
             let (leaf_index, digest) = (
                 level.signature.leaf_index(),
@@ -118,10 +126,10 @@ impl Checker {
                 )
             })?;
         }
-        // A skip by time leaves out the keys that its data lacks, and a rollback revives a retired set.
-        let accepts_any_set =
-            self.causes.has_asserted_store_loss || self.causes.store_rollback_ms.is_some();
-        let is_reserved = self.stores.is_reserved(public_key, leaf, accepts_any_set);
+        // A rollback revives a retired set.
+        let accepts_any_set = self.causes.store_rollback_ms.is_some();
+        let is_reserved =
+            self.stores.is_reserved(public_key, leaf, get_generation(binding), accepts_any_set);
         ensure(is_reserved, Property::Reservation, || {
             format!("no majority of the stores reserves leaf {leaf} of key {key_name}")
         })?;
@@ -237,7 +245,11 @@ impl Checker {
         self.count_event("status_reads");
         let public_key = hex::decode(&status.public_key).expect("a public key is hexadecimal");
         let returned_leaves = self.keys[&public_key[..]].returned_leaves.iter();
-        let used = returned_leaves.filter(|(_, at_ms)| **at_ms <= observation.started_at_ms);
+        // The leaves of a later generation count as leased.
+        let used = returned_leaves.filter(|((_, binding), at_ms)| {
+            **at_ms <= observation.started_at_ms
+                && get_generation(*binding) <= get_generation(observation.mark)
+        });
         let KeyStatus {
             capacity,
             spent,

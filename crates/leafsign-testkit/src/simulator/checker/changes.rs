@@ -24,6 +24,8 @@ pub(super) struct Update {
     refusals: Vec<Mark>,
     /// The latest commit when the call first got a definite answer.
     answered_at: Option<Mark>,
+    /// Whether it was sent or answered beside a second cluster, which cannot know the first's answer.
+    has_two_ledgers: bool,
 }
 
 impl Checker {
@@ -32,7 +34,8 @@ impl Checker {
         let mark = self.last_commit.expect("clients start after the bootstrap");
         let last_restore = self.history.get_outline(mark).last_restore;
         let update = Update { team: team.into(), last_restore, ..Update::default() };
-        self.updates.entry(quota).or_insert(update);
+        self.updates.entry(quota).or_insert(update).has_two_ledgers |=
+            self.causes.has_second_cluster;
     }
 
     pub(super) fn check_committed_change(
@@ -49,10 +52,11 @@ impl Checker {
             format!("the update to quota {quota} was applied again at {}", mark.position)
         })?;
         let last_restore = self.history.get_outline(mark).last_restore;
-        let is_late = self
-            .get_update(quota)
-            .answered_at
-            .is_some_and(|answered_at| Some(answered_at.epoch()) < last_restore);
+        let update = self.get_update(quota);
+        let is_late = !update.has_two_ledgers
+            && update
+                .answered_at
+                .is_some_and(|answered_at| Some(answered_at.epoch()) < last_restore);
         ensure(!is_late, Property::Linearizability, || {
             format!("the answered update to quota {quota} was applied after a restore")
         })?;
@@ -70,6 +74,7 @@ impl Checker {
             self.check_team_status(status, *mark, call.started_at_ms)?;
         }
         let Some((_, quota)) = parse_update(call) else { return Ok(()) };
+        self.get_update(quota).has_two_ledgers |= self.causes.has_second_cluster;
         match answer {
             Answer::Admin(_, mark) => {
                 self.count_event("confirmed_updates");
@@ -91,7 +96,7 @@ impl Checker {
                     // A restore has dropped any entry that applied it, so the refusal is true.
                     return Ok(());
                 }
-                update.refusals.push(mark);
+                update.refusals.extend((!update.has_two_ledgers).then_some(mark));
                 self.check_refusal(quota)
             }
             _ => Ok(()),

@@ -1,15 +1,16 @@
 //! Checks the entries that replicas log and commit.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bytes::Bytes;
 use leafsign_ledger::consensus;
 use leafsign_ledger::state::{
     AdminEvent, Batch, Decision, EpochCause, EpochStart, KeyIndex, Verdict,
 };
-use leafsign_protocol::{Mark, MessageDigest};
+use leafsign_protocol::{Mark, MessageDigest, Sectors};
 
-use super::{Checker, KeyRecord};
+use super::{Checker, KeyRecord, get_generation};
 use crate::simulator::report::{Property, Violation, ensure};
 use crate::simulator::workers::AppliedState;
 
@@ -26,6 +27,8 @@ impl Checker {
         if !self.history.insert_entry(now_ms, entry) {
             return Ok(());
         }
+        let generation = get_generation(mark);
+        self.logged_generations.insert(generation);
         // A rollback can take a vote from the heads, so that its ballot is won again.
         let is_position_reused = self.history.list_marks_at(mark.position.index).any(|other| {
             other != mark && other.position == mark.position && !self.precedes_store_rollback(other)
@@ -41,11 +44,18 @@ impl Checker {
                     let tree_len = key.params.lower().map_or(1, |params| params.leaf_count());
                     let record = KeyRecord {
                         name: key.name.to_string(),
-                        capacity: key.params.capacity(),
+                        params: key.params,
+                        sectors: Sectors::for_new_key(key.params, generation, None)
+                            .expect("the default is valid"),
+                        is_from_version_4: self.history.get_outline(mark).cluster_version < 5,
                         max_rate: key.max_rate,
-                        burst: key.burst,
                         tree_len,
-                        ..KeyRecord::default()
+                        leases: Vec::new(),
+                        skipped_ends: BTreeMap::new(),
+                        bound_leaves: BTreeSet::new(),
+                        bound_ids: BTreeSet::new(),
+                        certificates: BTreeMap::new(),
+                        returned_leaves: BTreeMap::new(),
                     };
                     let record = self.keys.entry(key.public_key.clone()).or_insert(record);
                     ensure(record.name == key.name, Property::LeafUniqueness, || {
@@ -73,10 +83,9 @@ impl Checker {
                         format!("top leaf {tree_index} of key {name} certified two different roots")
                     })?;
                 }
-                Decision::StartEpoch(start)
-                    if self.causes.are_stores_lost
-                        && !self.causes.is_rollback_tolerated
-                        && !are_stores_distrusted(&start) =>
+                Decision::StartEpoch(_)
+                    if Some(generation) <= self.causes.rolled_back_generation
+                        && !self.causes.is_rollback_tolerated =>
                 {
                     let rollback_ms = self.causes.store_rollback_ms;
                     self.trusted_rollbacks.extend(rollback_ms.map(|time_ms| (mark, time_ms)));
@@ -96,8 +105,9 @@ impl Checker {
         let entry = self.history.get_entry(mark);
         self.max_session_count = self.max_session_count.max(entry.outline.sessions.len() as u64);
         self.check_commit_is_stored(mark)?;
-        let earlier = self.last_commit.replace(mark);
-        let is_fork = entry.parent != earlier;
+        self.last_commit = Some(mark);
+        let earlier = self.last_commits.insert(get_generation(mark), mark);
+        let is_fork = earlier.is_some() && entry.parent != earlier;
         let is_explained =
             !is_fork || earlier.is_some_and(|earlier| self.is_separated_by_restore(earlier, mark));
         let is_forgotten =
@@ -115,10 +125,10 @@ impl Checker {
             match decision {
                 Decision::StartEpoch(start) => {
                     is_restore = matches!(start.cause, EpochCause::Restored { .. });
-                    self.check_epoch_start(mark, &start)?;
+                    self.check_epoch_start(mark, &start, earlier.is_none())?;
                 }
                 Decision::Lease { key_index, leaves, .. } => {
-                    self.get_key(mark, key_index).lease_ends.push((mark, leaves.end))
+                    self.check_lease(mark, key_index, leaves)?
                 }
                 Decision::Sign(batch) => {
                     for item in batch.items {
@@ -140,7 +150,7 @@ impl Checker {
                     self.count_event(&format!("move.{:?}", pending_move.step))
                 }
                 Decision::Seal { suspect_keys, description, .. } => {
-                    self.check_seal(!suspect_keys.is_empty(), &description)?
+                    self.check_seal(mark, !suspect_keys.is_empty(), &description)?
                 }
                 _ => {}
             }
@@ -178,85 +188,131 @@ impl Checker {
             .unwrap_or(false)
     }
 
-    fn check_seal(&mut self, has_suspect_keys: bool, description: &str) -> Result<(), Violation> {
+    /// Only a rollback makes keys suspect. A cold start also repeats the seals of earlier generations.
+    fn check_seal(
+        &mut self,
+        mark: Mark,
+        has_suspect_keys: bool,
+        description: &str,
+    ) -> Result<(), Violation> {
         self.count_event(if has_suspect_keys { "seals_with_suspect_keys" } else { "seals" });
         self.has_unrestored_branch = true;
-        let causes = self.causes;
-        let may_suspect = causes.has_damaged_majority;
-        ensure(causes.may_fork && (may_suspect || !has_suspect_keys), Property::Progress, || {
-            format!("without a cause: {description}")
-        })
+        let decisions = &self.history.get_entry(mark).decisions;
+        let is_cold_start = decisions.iter().any(|it| matches!(it, Decision::StartEpoch(_)));
+        let lowest_generation = if is_cold_start { 0 } else { get_generation(mark) };
+        let may_suspect = self.causes.rolled_back_generation >= Some(lowest_generation);
+        ensure(
+            self.causes.may_fork && (may_suspect || !has_suspect_keys),
+            Property::Progress,
+            || format!("without a cause: {description}"),
+        )
     }
 
-    fn check_epoch_start(&mut self, mark: Mark, start: &EpochStart) -> Result<(), Violation> {
+    /// Checks that no other generation has leased one of `leaves`, and that they are in their sector.
+    fn check_lease(
+        &mut self,
+        mark: Mark,
+        key_index: KeyIndex,
+        leaves: Range<u64>,
+    ) -> Result<(), Violation> {
+        let (generation, key) = (get_generation(mark), self.get_key(mark, key_index));
+        let conflict = key.leases.iter().find(|(other_mark, other)| {
+            get_generation(*other_mark) != generation
+                && other.start < leaves.end
+                && leaves.start < other.end
+        });
+        ensure(conflict.is_none(), Property::LeafUniqueness, || {
+            format!(
+                "generation {generation} leases leaves {leaves:?} of key {}, like {conflict:?}",
+                key.name
+            )
+        })?;
+        let sector = key.get_sector(generation);
+        let is_in_sector = sector.start <= leaves.start && leaves.end <= sector.end;
+        ensure(is_in_sector || key.is_from_version_4, Property::Reservation, || {
+            format!("leaves {leaves:?} of key {} are outside sector {sector:?}", key.name)
+        })?;
+        key.leases.push((mark, leaves));
+        Ok(())
+    }
+
+    /// `is_first` says that nothing of its generation was committed before.
+    fn check_epoch_start(
+        &mut self,
+        mark: Mark,
+        start: &EpochStart,
+        is_first: bool,
+    ) -> Result<(), Violation> {
         let name = match start.cause {
             EpochCause::Bootstrap { .. } => "cold_start.bootstrap",
-            EpochCause::Automatic => "cold_start.automatic",
-            EpochCause::NothingLost if start.bounds.is_empty() => "cold_start.refill",
-            EpochCause::NothingLost => "cold_start.upgrade",
-            EpochCause::Restored { are_stores_lost: true, .. } => "cold_start.stores_lost",
-            EpochCause::Restored { .. } => "cold_start.restored",
+            _ if is_first => "cold_start.generation",
+            _ => "cold_start.restored",
         };
         tracing::info!(position = %mark.position, "{name} is committed");
         self.count_event(name);
         self.record_cold_start(mark);
+        let generation = get_generation(mark);
+        ensure(generation <= self.causes.highest_generation, Property::LeafLoss, || {
+            format!(
+                "generation {generation} starts although the operator has not passed that number"
+            )
+        })?;
         // An epoch that a later one has overtaken answers nothing. It commits as part of a later one's log.
-        if start.epoch < self.highest_epoch {
+        let highest_epoch = self.highest_epochs.entry(generation).or_default();
+        if start.epoch < *highest_epoch {
             self.count_event("stale_cold_starts");
             return Ok(());
         }
-        self.highest_epoch = start.epoch;
-        for (public_key, bound) in
-            self.history.get_outline(mark).public_keys.clone().iter().zip(&start.bounds)
-        {
-            self.check_skip(mark, public_key, *bound, start)?;
+        *highest_epoch = start.epoch;
+        let public_keys = self.history.get_outline(mark).public_keys.clone();
+        ensure(public_keys.len() == start.bounds.len(), Property::Accounting, || {
+            format!("a cold start has {} bounds for {} keys", start.bounds.len(), public_keys.len())
+        })?;
+        for (public_key, bound) in public_keys.iter().zip(&start.bounds) {
+            self.check_skip(mark, public_key, *bound)?;
         }
-        self.causes.are_stores_lost &= !are_stores_distrusted(start);
-        if let EpochCause::Restored { .. } = start.cause {
-            (self.has_unrestored_branch, self.causes.pending_time_skip_count) = (false, 0);
-            return Ok(());
-        }
-        self.check_signatures_survive(mark)
+        self.causes.are_stores_lost &=
+            !(is_first && Some(generation) > self.causes.rolled_back_generation);
+        self.has_unrestored_branch = false;
+        Ok(())
     }
 
-    /// Checks that a cold start skips every leaf that any history has leased, and few others (P4).
-    fn check_skip(
-        &mut self,
-        mark: Mark,
-        public_key: &Bytes,
-        bound: u64,
-        start: &EpochStart,
-    ) -> Result<(), Violation> {
-        let leases = self.keys[public_key].lease_ends.iter().rev().filter(|(_, end)| *end > bound);
-        let leased_end = self.find_unexplained_conflict(mark, leases.copied().collect());
+    /// Checks that a cold start skips the earlier sectors, every leaf that its generation has leased,
+    /// and few others (P4).
+    fn check_skip(&mut self, mark: Mark, public_key: &Bytes, bound: u64) -> Result<(), Violation> {
+        let generation = get_generation(mark);
+        let leases = self.keys[public_key].leases.iter().rev();
+        let leases =
+            leases.filter(|(other, it)| get_generation(*other) <= generation && it.end > bound);
+        let leased_end = self
+            .find_unexplained_conflict(mark, leases.map(|(other, it)| (*other, it.end)).collect());
         let key = self.keys.get_mut(public_key).expect("a key's creation was logged");
-        let name = &key.name;
-        ensure(leased_end.is_none(), Property::Accounting, || {
-            let leased_end = leased_end.unwrap_or_default();
+        let (name, sector, capacity) =
+            (&key.name, key.get_sector(generation), key.params.capacity());
+        let used_end = leased_end.or((bound < sector.start).then_some(sector.start));
+        ensure(used_end.is_none(), Property::Accounting, || {
+            let used_end = used_end.unwrap_or_default();
             format!(
-                "a cold start resumes key {name} at leaf {bound}, but leaves below {leased_end} were leased"
+                "a cold start resumes key {name} at leaf {bound}, but leaves below {used_end} may be used"
             )
         })?;
-        let skipped = key.skipped_end.min(bound)..bound;
-        key.skipped_end = key.skipped_end.max(bound);
+        if key.is_from_version_4 && generation > 0 && bound == capacity {
+            self.count_event("keys_without_sectors");
+            return Ok(());
+        }
+        let skipped_end = key.skipped_ends.entry(generation).or_insert(sector.start);
+        let skipped = bound.min(*skipped_end)..bound;
+        *skipped_end = bound.max(*skipped_end);
         let lost_count =
             skipped.end - skipped.start - key.bound_leaves.range(skipped).count() as u64;
         // The leader also reserves a leaf for each request that waits.
         let waiting_count =
             self.request_ids.get(name).map_or(0, BTreeSet::len).saturating_sub(key.bound_ids.len())
                 as u64;
-        let is_rounded = matches!(start.cause, EpochCause::Restored { .. });
-        // A skip by time covers at most the whole run (S8).
-        let elapsed_ms = self.history.get_entry(mark).logged_at_ms
-            + 2 * self.causes.max_clock_offset_ms
-            + 3 * self.max_clock_error_ms;
-        let time_skip_len = key.burst + key.max_rate * elapsed_ms.div_ceil(1000) + key.tree_len;
-        let skips_by_time = is_rounded && are_stores_distrusted(start);
-        let max_count = key.capacity / MAX_LOSS_DIVISOR
+        let max_count = capacity / MAX_LOSS_DIVISOR
             + waiting_count
             + self.requested_count * self.max_session_count
-            + time_skip_len * self.causes.pending_time_skip_count.max(skips_by_time.into())
-            + if is_rounded { key.tree_len - 1 } else { 0 };
+            + (key.tree_len - 1);
         ensure(lost_count <= max_count, Property::LeafLoss, || {
             format!(
                 "a cold start costs key {name} {lost_count} unused leaves, more than {max_count}"
@@ -264,30 +320,8 @@ impl Checker {
         })
     }
 
-    /// Checks that a cold start without a restore has the entry of every returned signature (P2).
-    fn check_signatures_survive(&mut self, start: Mark) -> Result<(), Violation> {
-        let last_restore = self.history.get_outline(start).last_restore;
-        let lost = self.signatures.values().flatten().filter(|signature| {
-            Some(signature.observation.mark.epoch()) >= last_restore
-                && !self.history.is_ancestor(signature.binding, start)
-        });
-        let conflicts = lost.map(|signature| (signature.binding, signature.binding.position));
-        let position = self.find_unexplained_conflict(start, conflicts.collect());
-        ensure(position.is_none(), Property::Durability, || {
-            format!("the cold start at {} lost a signature's entry at {position:?}", start.position)
-        })
-    }
-
     fn get_key(&mut self, mark: Mark, key_index: KeyIndex) -> &mut KeyRecord {
         let public_key = &self.history.get_outline(mark).public_keys[key_index.0 as usize];
         self.keys.get_mut(public_key).expect("a key's creation was logged")
-    }
-}
-
-fn are_stores_distrusted(start: &EpochStart) -> bool {
-    match start.cause {
-        EpochCause::Restored { are_stores_lost, .. } => are_stores_lost,
-        EpochCause::NothingLost => start.bounds.is_empty(),
-        _ => false,
     }
 }

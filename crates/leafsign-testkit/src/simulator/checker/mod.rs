@@ -17,9 +17,11 @@ mod rollbacks;
 mod stores;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bytes::Bytes;
-use leafsign_protocol::{Epoch, Mark, MessageDigest, Slot};
+use leafsign_lms::KeyParams;
+use leafsign_protocol::{Epoch, Mark, MessageDigest, Sectors, Slot};
 
 use self::changes::Update;
 use self::rollbacks::LostBranch;
@@ -40,16 +42,19 @@ pub struct Checker {
     pub has_unrestored_branch: bool,
     /// The entry that was committed last.
     pub last_commit: Option<Mark>,
+    /// The same by generation, since no head stops an earlier one on other stores.
+    last_commits: BTreeMap<u8, Mark>,
+    logged_generations: BTreeSet<u8>,
     pub stores: StoreContents,
     /// The slots that were resumed from a memory image, or have run beside a copy. Both processes can
     /// win one ballot, by writing the same bytes to their head.
     pub copied_slots: BTreeSet<Slot>,
     /// Leaves per key that a session leases whatever its demand, by its `min_lease_len`.
     requested_count: u64,
-    max_clock_error_ms: u64,
     /// The most sessions that were open at once.
     max_session_count: u64,
-    highest_epoch: Epoch,
+    /// By generation.
+    highest_epochs: BTreeMap<u8, Epoch>,
     /// By public key. A name has several keys if a rollback lost one and its order was repeated.
     keys: BTreeMap<Bytes, KeyRecord>,
     /// The keys that a client has asked to freeze.
@@ -91,28 +96,27 @@ pub struct Causes {
     pub is_rollback_tolerated: bool,
     /// A majority of the stores was emptied or rolled back, and is not repaired yet.
     pub are_stores_lost: bool,
-    /// The operator has passed `--stores-lost`, truly or not. That restore skips by time.
-    pub has_asserted_store_loss: bool,
-    /// The restores with `--stores-lost` since the last committed restore. Each can raise the ceilings.
-    pub pending_time_skip_count: u64,
-    /// The largest error that a fault has given a wall clock.
-    pub max_clock_offset_ms: u64,
-    /// The operator has passed `--stores-lost` to a refill although the stores were intact.
-    pub has_false_refill: bool,
+    /// Two clusters run now, on different stores.
+    pub has_second_cluster: bool,
+    /// The highest number that the operator has passed to `--generation`.
+    pub highest_generation: u8,
+    /// Its value at the last rollback of a store. The stores of later generations are intact.
+    pub rolled_back_generation: Option<u8>,
 }
 
-#[derive(Default)]
 struct KeyRecord {
     name: String,
-    capacity: u64,
+    params: KeyParams,
+    sectors: Sectors,
+    /// Whether it was created before the sectors, so that a generation can find it without any.
+    is_from_version_4: bool,
     max_rate: u64,
-    burst: u64,
     /// Leaves of a lower tree, or 1 for a key with one level.
     tree_len: u64,
-    /// The entry and the end of each committed lease: a busier client could have used them all.
-    lease_ends: Vec<(Mark, u64)>,
-    /// The highest bound of any cold start.
-    skipped_end: u64,
+    /// The entry and the leaves of each committed lease: a busier client could have used them all.
+    leases: Vec<(Mark, Range<u64>)>,
+    /// By generation, the highest bound of any cold start.
+    skipped_ends: BTreeMap<u8, u64>,
     /// The leaves and the request IDs that any history has bound.
     bound_leaves: BTreeSet<u64>,
     bound_ids: BTreeSet<String>,
@@ -120,6 +124,16 @@ struct KeyRecord {
     certificates: BTreeMap<u32, Vec<(Mark, MessageDigest)>>,
     /// By leaf and the entry that bound it, when it was first returned.
     returned_leaves: BTreeMap<(u64, Mark), u64>,
+}
+
+impl KeyRecord {
+    fn get_sector(&self, generation: u8) -> Range<u64> {
+        self.sectors.get_sector(self.params, generation)
+    }
+}
+
+fn get_generation(mark: Mark) -> u8 {
+    mark.epoch().get_generation()
 }
 
 /// An answer from the history that ends at `mark`, to a call that started at `started_at_ms`.
@@ -140,8 +154,7 @@ impl Checker {
     pub fn new(settings: &Settings) -> Self {
         let (stores, requested_count) =
             (StoreContents::new(settings.replica_count), settings.min_lease_len * 5 / 4);
-        let max_clock_error_ms = settings.timing.max_clock_error_ms;
-        Self { stores, requested_count, max_clock_error_ms, ..Self::default() }
+        Self { stores, requested_count, ..Self::default() }
     }
 
     /// Returns whether the entries are on different branches, with a restore since their fork.
@@ -150,6 +163,10 @@ impl Checker {
         !history.is_ancestor(first, second)
             && !history.is_ancestor(second, first)
             && history.get_outline(first).last_restore != history.get_outline(second).last_restore
+    }
+
+    pub fn has_logged_generation(&self, generation: u8) -> bool {
+        self.logged_generations.contains(&generation)
     }
 
     pub fn count_event(&mut self, name: &str) {

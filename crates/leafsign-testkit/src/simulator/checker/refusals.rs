@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use leafsign_ledger::state::{AdminEvent, Decision, KeyIndex, Verdict};
 use leafsign_protocol::{ErrorCode, Mark};
 
-use super::{Checker, KeyRecord};
+use super::{Checker, KeyRecord, get_generation};
 
 impl Checker {
     /// Returns whether the history of the last commit has frozen or exhausted the key, as `code` says.
@@ -16,7 +16,8 @@ impl Checker {
         key.is_some_and(|(key_index, key)| match code {
             ErrorCode::KeyFrozen => self.has_freeze_with_cause(last, key_index, key),
             ErrorCode::KeyExhausted => {
-                self.count_used_leaves(last, key_index, key.tree_len) == key.capacity
+                let used_leaves = self.list_used_leaves(last, key_index, key.tree_len);
+                key.get_sector(get_generation(last)).all(|leaf| used_leaves.contains(&leaf))
             }
             _ => false,
         })
@@ -50,8 +51,8 @@ impl Checker {
         last_change.unwrap_or(false)
     }
 
-    /// Counts the leaves that the history of `last` has bound or skipped.
-    fn count_used_leaves(&self, last: Mark, index: KeyIndex, tree_len: u64) -> u64 {
+    /// Returns the leaves that the history of `last` has bound or skipped.
+    fn list_used_leaves(&self, last: Mark, index: KeyIndex, tree_len: u64) -> BTreeSet<u64> {
         let mut used_leaves = BTreeSet::new();
         for (_, decision) in self.history.list_decisions_backward(last) {
             match decision {
@@ -75,6 +76,6 @@ impl Checker {
                 _ => {}
             }
         }
-        used_leaves.len() as u64
+        used_leaves
     }
 }

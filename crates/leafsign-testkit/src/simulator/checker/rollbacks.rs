@@ -1,11 +1,12 @@
 //! The branches that an unreported rollback of the stores has lost.
 //!
 //! `UnreportedStoreRollback` exempts only a conflict between an entry of such a branch and a history
-//! that lacks the branch. The run continues, and every other conflict is a violation.
+//! that lacks the branch. It exempts no leaf that two generations use. The run continues, and every other
+//! conflict is a violation.
 
 use leafsign_protocol::Mark;
 
-use super::Checker;
+use super::{Checker, get_generation};
 
 /// The entries from `first` on that were logged by `lost_at_ms`.
 #[derive(Clone, Copy)]
@@ -68,7 +69,9 @@ impl Checker {
         conflicts: Vec<(Mark, T)>,
     ) -> Option<T> {
         for (other, conflict) in conflicts {
-            if !self.is_separated_by_rollback(other, mark) {
+            if get_generation(other) != get_generation(mark)
+                || !self.is_separated_by_rollback(other, mark)
+            {
                 return Some(conflict);
             }
             self.count_event("exemption.UnreportedStoreRollback");

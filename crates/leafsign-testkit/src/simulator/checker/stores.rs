@@ -5,10 +5,8 @@ use std::sync::Arc;
 
 use leafsign_ledger::STORE_TIMEOUT;
 use leafsign_ledger::consensus::is_majority;
-use leafsign_ledger::reservations::{
-    CeilingId, Content, Head, HeadRedirect, Lineage, ObjectName, Record,
-};
-use leafsign_protocol::{Epoch, Mark, ReplicaId, Slot, Term};
+use leafsign_ledger::reservations::{CeilingId, Content, Head, HeadRedirect, ObjectName, Record};
+use leafsign_protocol::{Mark, ReplicaId, Slot, Term};
 
 use super::Checker;
 use crate::simulator::report::{Property, Violation, ensure};
@@ -21,8 +19,8 @@ type Records = BTreeMap<usize, Arc<Record>>;
 #[derive(Default)]
 pub struct StoreContents {
     records: Records,
-    /// By generation and set, the last write to each store, even if it was emptied or reused since.
-    written_records: BTreeMap<(u64, BTreeSet<u64>), Records>,
+    /// By generation, move and set, the last write to each store, even if it was emptied or reused since.
+    written_records: BTreeMap<(u8, u64, BTreeSet<u64>), Records>,
     heads: BTreeMap<(usize, Slot), Head>,
     /// The last value of each ID, also while it is in transfer or lost.
     latest_heads: BTreeMap<ReplicaId, Head>,
@@ -85,18 +83,13 @@ impl StoreContents {
         self.majority_store_indexes.contains(&store_index)
     }
 
-    /// Returns whether a cold start has claimed a head for an epoch after `epoch`.
-    pub fn has_claim_after(&self, epoch: Epoch) -> bool {
-        self.heads.values().any(|head| head.vote.term.epoch > epoch)
-    }
-
     /// Returns whether the head of `slot` was lost or replaced, and no other has been promoted since.
     pub fn has_lost_head(&self, slot: Slot) -> bool {
         self.lost_heads.contains_key(&slot)
     }
 
     /// Call it before [`Checker::check_store_write`], if another slot's replica has written `head`.
-    /// A claim by a cold start or a retirement changes the epoch, and does not count.
+    /// A claim by a cold start changes the epoch, and does not count.
     pub fn record_proxy_write(&mut self, now_ms: u64, store_index: usize, head: &Head) {
         let earlier = self.heads.get(&(store_index, head.id.slot));
         if earlier.is_some_and(|it| it.vote.term.epoch == head.vote.term.epoch)
@@ -119,16 +112,23 @@ impl StoreContents {
         }
     }
 
-    /// Returns whether a majority of the latest filled set of stores has had a ceiling above `leaf`
-    /// (S1). With `accepts_any_set`, that of an earlier set will do.
-    pub(super) fn is_reserved(&self, public_key: &[u8], leaf: u64, accepts_any_set: bool) -> bool {
+    /// Returns whether a majority of the latest filled set of stores of `generation` has had a ceiling
+    /// above `leaf` (S1). With `accepts_any_set`, that of an earlier set will do.
+    pub(super) fn is_reserved(
+        &self,
+        public_key: &[u8],
+        leaf: u64,
+        generation: u8,
+        accepts_any_set: bool,
+    ) -> bool {
         let id = CeilingId::from_public_key(public_key);
-        let sets = self.written_records.iter().filter_map(|((generation, store_ids), records)| {
+        let sets = self.written_records.iter().filter(|(set, _)| set.0 == generation);
+        let sets = sets.filter_map(|((_, move_number, store_ids), records)| {
             let mut owners = Vec::from_iter(records.values().map(|record| record.owner));
             owners.sort_unstable();
             let majority_owner = *owners.iter().nth_back(store_ids.len() / 2)?;
             let reserving = records.values().filter(|record| record.find_ceiling(id) > Some(leaf));
-            Some(((majority_owner, generation), is_majority(reserving.count(), store_ids.len())))
+            Some(((majority_owner, move_number), is_majority(reserving.count(), store_ids.len())))
         });
         let is_reserved = |(_, is_reserved)| is_reserved;
         sets.clone().max().is_some_and(is_reserved)
@@ -246,42 +246,20 @@ impl Checker {
         })
     }
 
-    /// Checks that no committed entry would count as proof of a rollback that did not happen (R3).
-    fn check_lineage(&self, lineage: &Lineage) -> Result<(), Violation> {
-        let marks = self.history.list_committed_marks();
-        let mut positions =
-            marks.filter(|it| !self.precedes_store_rollback(*it)).map(|it| it.position);
-        let skipped = positions.find_map(|it| Some((it, lineage.find_contradiction(it)?)));
-        ensure(skipped.is_none(), Property::Reservation, || {
-            format!("a record skips a committed entry: {skipped:?}")
-        })
-    }
-
     /// Checks that a write lowers neither the owner nor, within a generation, a ceiling (S1).
     fn check_record(&mut self, store_index: usize, record: Arc<Record>) -> Result<(), Violation> {
         self.count_event("record_writes");
         tracing::debug!(owner = %record.owner, record.generation, ?record.successor_urls, ?record.keys);
-        if self.stores.records.get(&store_index).is_none_or(|it| it.lineage != record.lineage) {
-            self.check_lineage(&record.lineage)?;
-        }
-        if record.lineage.seals != Default::default() {
-            self.count_event("recorded_seals");
-            ensure(self.causes.may_fork, Property::Progress, || {
-                format!("a record has a seal without a cause: {:?}", record.lineage.seals)
-            })?;
-        }
-        let set = (record.generation, record.store_ids.clone());
-        // A forced move retires a record under the next generation, which its set never had.
-        if record.successor_urls.is_none() || self.stores.written_records.contains_key(&set) {
-            self.stores.written_records.entry(set).or_default().insert(store_index, record.clone());
-        }
+        let set = (record.owner.get_generation(), record.generation, record.store_ids.clone());
+        self.stores.written_records.entry(set).or_default().insert(store_index, record.clone());
         let Some(earlier) = self.stores.records.insert(store_index, record.clone()) else {
             return Ok(());
         };
         let keeps_ceilings =
             earlier.keys.iter().all(|key| record.find_ceiling(key.id) >= Some(key.ceiling));
-        let is_refilled =
-            earlier.generation < record.generation || earlier.successor_urls.is_some();
+        let is_refilled = earlier.generation < record.generation
+            || earlier.owner.get_generation() < record.owner.get_generation()
+            || earlier.successor_urls.is_some();
         ensure(
             earlier.owner <= record.owner && (keeps_ceilings || is_refilled),
             Property::Reservation,

@@ -1,6 +1,5 @@
-//! A refill during any step of a move finishes that move (S9).
+//! The old stores fail during any step of a move, and a generation continues on its destination.
 
-use leafsign_protocol::operator::{OperatorError, OperatorReply, OperatorRequest};
 use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, World, run_scenario};
 
 use crate::script::*;
@@ -31,40 +30,29 @@ fn run_in_each_step(scenario: Scenario) {
     assert!(violations.is_empty(), "{violations:#?}");
 }
 
-pub fn refill_stores(world: &mut World) -> Outcome<Result<OperatorReply, OperatorError>> {
-    world.run_for(8000)?;
-    let request =
-        OperatorRequest::RefillStores { are_stores_lost: true, old_stores: Default::default() };
-    Ok(world.call_coordinator(request)?.1)
-}
-
-fn assert_refill_finishes_move(world: &mut World, emptied_count: usize) -> Outcome {
+/// The operator's cheapest remedy is a generation, unless most heads have already moved.
+fn assert_generation_finishes_move(world: &mut World, emptied_count: usize) -> Outcome {
     world.inject_fault(Fault::EraseDisks((0..emptied_count).map(NodeId::Store).collect()));
-    refill_stores(world)?.expect("the disks are intact");
-    assert!(world.run_until(5000, World::is_move_finished)?, "the refill undid the move");
-    world.run_for(UNSEAL_NOTICE_MS)?;
+    kill(world, list_replicas(world), 0);
+    world.wait_for_recovery()?;
     sign(world, MAIN_KEY)
 }
 
 #[test]
-fn refill_finishes_a_move_whose_old_stores_were_emptied() {
-    run_in_each_step(|world| assert_refill_finishes_move(world, 3));
+fn generation_finishes_a_move_whose_old_stores_were_emptied() {
+    run_in_each_step(|world| assert_generation_finishes_move(world, 3));
 }
 
 #[test]
-fn refill_finishes_a_move_beside_one_intact_old_store() {
-    run_in_each_step(|world| assert_refill_finishes_move(world, 2));
+fn generation_finishes_a_move_beside_one_intact_old_store() {
+    run_in_each_step(|world| assert_generation_finishes_move(world, 2));
 }
 
 #[test]
-fn refill_does_not_follow_a_move_without_reading_most_heads() {
+fn move_continues_when_most_old_stores_return() {
     run_in_each_step(|world| {
         isolate(world, vec![NodeId::Store(1), NodeId::Store(2)], 60_000);
-        let reply = refill_stores(world)?;
-        assert!(
-            matches!(reply, Err(OperatorError::Unavailable(_) | OperatorError::Redirect(_))),
-            "{reply:?}"
-        );
+        world.run_for(8000)?;
         world.end_faults();
         assert!(world.run_until(30_000, World::is_move_finished)?, "the move did not continue");
         Ok(())
@@ -72,7 +60,7 @@ fn refill_does_not_follow_a_move_without_reading_most_heads() {
 }
 
 #[test]
-fn refill_accepts_the_configured_destination_of_a_move_whose_old_stores_are_unreachable() {
+fn generation_accepts_the_configured_destination_of_a_move_whose_old_stores_are_unreachable() {
     for step in MOVE_STEPS {
         // Three new stores, and a single store.
         for store_set in [2, 4] {
@@ -81,7 +69,8 @@ fn refill_accepts_the_configured_destination_of_a_move_whose_old_stores_are_unre
                 isolate(world, (0..3).map(NodeId::Store).collect(), 120_000);
                 world.configure_stores(store_set);
                 kill(world, list_replicas(world), 0);
-                let reply = refill_stores(world)?;
+                world.run_for(8000)?;
+                let reply = world.recover_restored(world.create_generation_request())?;
                 assert!(reply.is_ok(), "{step}, store_set {store_set}: {reply:?}");
                 world.run_for(UNSEAL_NOTICE_MS)?;
                 sign(world, MAIN_KEY)
