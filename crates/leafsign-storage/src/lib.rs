@@ -15,9 +15,11 @@ mod sync_job;
 mod tests;
 
 pub use archive::{
-    Archive, ArchiveReader, Attribution, BindingRecord, EVENT_BLOB_KIND, HistoryHash, LostRequests,
-    MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN, Record, ScrubCursor, SearchFilter, get_whole_records_len,
-    has_placeholder, is_placeholder_frame, parse_records_at, skip_records, verify_received_records,
+    Archive, ArchiveReader, Attribution, BindingRecord, BlockHash, BlockHashes, BlockLayout,
+    EVENT_BLOB_KIND, HistoryHash, IndexCheck, IndexCheckStep, InstalledHashes, LostRequests,
+    MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN, Record, ScrubCursor, SearchFilter, compute_block_hash,
+    get_whole_records_len, has_placeholder, is_placeholder_frame, parse_records_at, skip_records,
+    verify_received_records,
 };
 pub use document::{
     decode_document, encode_document, get_final_name, is_document_damaged, read_document,

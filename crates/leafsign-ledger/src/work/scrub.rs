@@ -70,7 +70,7 @@ impl Job {
             if checkpoint_file.generation == generation {
                 let result = match is_verified {
                     true => archive.repair(offset, &records),
-                    false => archive.merge_copy(offset, &records),
+                    false => archive.repair_from_unverified(offset, &records),
                 };
                 match result {
                     Ok(()) if is_placeholder_frame(&records) => {}

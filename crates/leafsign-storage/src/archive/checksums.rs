@@ -1,12 +1,11 @@
 //! Checksums of *spans* of consecutive records, in a file of their own. They reveal records that are
-//! valid by themselves, but were not appended there: another history's, or misplaced ones without
-//! anchors.
+//! valid by themselves, but were not appended there, such as a segment of another history.
 //!
-//! An append adds its records. Those that no span covers, as after an upgrade, are added when they
-//! are first indexed or scrubbed, unless their bindings conflict (`index/misplacement.rs`).
-//! No span covers a stored placeholder, since a repair replaces it.
+//! An append adds its records. Those that no span covers, as after the loss of the file, are added when
+//! they are first indexed or scrubbed. No span covers a stored placeholder, since a repair replaces
+//! it, or a block that has a hash (`prefix/`).
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -20,7 +19,6 @@ use super::frame::{
 };
 use super::record::{
     MAX_BLOB_LEN, MAX_COPY_LEN, has_placeholder, is_placeholder_frame, parse_records_at,
-    verify_received_records,
 };
 use super::segments::Segments;
 use crate::{Result, StorageError, read_document, write_document};
@@ -37,8 +35,6 @@ const _: () = assert!(MAX_SPAN_LEN <= MAX_COPY_LEN as u64, "a repair needs a spa
 const CHECKPOINT_COUNT: usize = 8;
 /// Covers the concurrent reads of a few copies.
 const MAX_CACHED_COUNT: usize = 16;
-/// Each block doubles the combinations, and the probability that a wrong one has the checksum.
-const MAX_DIFFERING_BLOCK_COUNT: usize = 8;
 
 pub struct Checksums {
     segments: Arc<Segments>,
@@ -82,7 +78,8 @@ impl Checksums {
         };
         let mut spans = bytes.and_then(|bytes| decode_spans(&bytes)).unwrap_or_default();
         let crosses_len = spans.iter().any(|span| span.start < len && len < span.get_end());
-        spans.retain(|span| span.get_end() <= len);
+        let hashed_len = self.segments.get_hashed_len();
+        spans.retain(|span| hashed_len <= span.start && span.get_end() <= len);
         // If the file fits the checkpoint, a mismatch can be the segment's, so a peer decides it.
         if let Some(last) = spans.last().filter(|last| last.get_end() != len)
             && !self.has_checksum(last)?
@@ -97,12 +94,13 @@ impl Checksums {
     /// Adds those of the valid `records` at `offset` that no span covers.
     pub fn insert_records(&self, offset: u64, records: &[u8]) {
         let (mut state, mut start) = (self.state.lock(), offset);
+        let hashed_len = self.segments.get_hashed_len();
         while let Some(rest) = records.get((start - offset) as usize..)
             && let Some(first_len) = get_frame_len(rest)
         {
             let next = state.spans.range(start + 1..).next().map(|(_, span)| *span);
             // Only `records` determine where one starts: a span can end inside another history's.
-            if next.is_some_and(|span| span.start <= start) {
+            if start < hashed_len || next.is_some_and(|span| span.start <= start) {
                 start += first_len as u64;
                 continue;
             }
@@ -126,25 +124,18 @@ impl Checksums {
 
     /// Adds the flushed, valid records that fill `range`, unless spans cover them.
     pub fn insert_range(&self, range: Range<u64>) -> Result<()> {
-        if !self.covers_range(&range) {
+        let hashed_len = self.segments.get_hashed_len();
+        if range.end > hashed_len && !self.covers_range(&range) {
             let records = self.segments.read_records(range.start, range.end, usize::MAX)?;
             self.insert_records(range.start, &records);
         }
         Ok(())
     }
 
-    /// Returns whether a checksum would reveal each misplaced record in `range`. The checksum of a
-    /// span with an overlay reveals none.
-    pub fn can_verify(&self, range: Range<u64>) -> bool {
-        let has_overlay = |span: &Span| self.segments.has_overlay(span.start..span.get_end());
-        self.covers_range(&range) && !self.list_spans(range).iter().any(has_overlay)
-    }
-
-    /// Removes the span that covers `offset`, whose checksum was computed from misplaced records.
-    pub fn remove_span(&self, offset: u64) {
-        for span in self.list_spans(offset..offset + 1) {
-            self.state.lock().spans.remove(&span.get_end());
-        }
+    /// Removes the spans that start in a prefix whose blocks have hashes. Their checksums can have been
+    /// computed from misplaced records.
+    pub fn remove_prefix(&self, prefix_len: u64) {
+        self.state.lock().spans.retain(|_, span| span.start >= prefix_len);
     }
 
     /// Removes the spans that end beyond `len`.
@@ -257,9 +248,7 @@ impl Checksums {
     /// Writes each differing span that a peer's `records` at `offset` hold with its checksum.
     /// A checksum that both copies contradict with the same bytes is removed. If its span ends inside
     /// a record, so are all later ones, as no repair could start there. Does not sync.
-    /// Returns the ranges that it wrote.
-    pub fn repair_spans(&self, offset: u64, records: &[u8]) -> Result<Vec<Range<u64>>> {
-        let mut repaired_ranges = Vec::new();
+    pub fn repair_spans(&self, offset: u64, records: &[u8]) -> Result<()> {
         for span in self.list_spans(offset..offset + records.len() as u64) {
             let Some(index) = span.start.checked_sub(offset) else { continue };
             let Some(received) = records[index as usize..].get(..span.len as usize) else { break };
@@ -268,7 +257,6 @@ impl Checksums {
                 (true, false) => {
                     self.segments.repair_at(span.start, received)?;
                     self.segments.remove_suspects(span.start..span.get_end());
-                    repaired_ranges.push(span.start..span.get_end());
                 }
                 (false, true) if !has_placeholder(received, span.start) => {
                     let spans = &mut self.state.lock().spans;
@@ -282,27 +270,7 @@ impl Checksums {
                 _ => {}
             }
         }
-        Ok(repaired_ranges)
-    }
-
-    /// Repairs each span whose checksum results from taking some differing ranges from `records` at
-    /// `offset`, which are a peer's and can be misplaced too. Returns the spans' ranges. Does not sync.
-    pub fn merge_copy(&self, offset: u64, records: &[u8]) -> Result<Vec<Range<u64>>> {
-        let mut repaired_ranges = Vec::new();
-        for span in self.list_spans(offset..offset + records.len() as u64) {
-            let prefix_len = offset.saturating_sub(span.start) as usize;
-            let received = &records[span.start.saturating_sub(offset) as usize..];
-            if let Some(local) = self.read_span(&span)?
-                && crc32fast::hash(&local) != span.checksum
-                && let received = [&local[..prefix_len], received].concat()
-                && let Some(merged) = find_combination(&span, &local, &received)
-            {
-                self.segments.repair_at(span.start, &merged)?;
-                self.segments.remove_suspects(span.start..span.get_end());
-                repaired_ranges.push(span.start..span.get_end());
-            }
-        }
-        Ok(repaired_ranges)
+        Ok(())
     }
 
     /// Makes the next repair start at the span of the record at `offset`, if that span has changed.
@@ -379,45 +347,6 @@ impl Span {
     fn get_end(&self) -> u64 {
         self.start + self.len
     }
-}
-
-/// Returns the valid records with the checksum of `span` that take each differing range from either
-/// `local` or `received`.
-fn find_combination(span: &Span, local: &[u8], received: &[u8]) -> Option<Vec<u8>> {
-    let [local_ends, received_ends] = [local, received].map(|bytes| {
-        BTreeSet::from_iter(
-            parse_records_at(bytes, span.start).flatten().map(|(range, _)| range.end),
-        )
-    });
-    // After a damaged record of `local`, only `received` has record boundaries.
-    let ends = (received_ends.range(..=local.len()))
-        .filter(|end| local_ends.contains(end) || local_ends.last() < Some(end));
-    let ranges = ends.scan(0, |start, &end| Some(std::mem::replace(start, end)..end));
-    let ranges = Vec::from_iter(ranges.filter(|it| local[it.clone()] != received[it.clone()]));
-    let is_intact = |merged: &[u8]| {
-        crc32fast::hash(merged) == span.checksum
-            && verify_received_records(merged, span.start).is_ok()
-    };
-    // Prefixes and suffixes of `ranges`, since the two copies' misplaced blocks can be adjacent.
-    for ordered_ranges in [ranges.clone(), ranges.iter().rev().cloned().collect()] {
-        let mut merged = local.to_vec();
-        for range in ordered_ranges.into_iter().take(1 << MAX_DIFFERING_BLOCK_COUNT) {
-            merged[range.clone()].copy_from_slice(&received[range]);
-            if is_intact(&merged) {
-                return Some(merged);
-            }
-        }
-    }
-    let blocks = ranges.chunk_by(|left, right| left.end == right.start);
-    let blocks = Vec::from_iter(blocks.take(MAX_DIFFERING_BLOCK_COUNT));
-    (1..1u32 << blocks.len()).find_map(|mask| {
-        let mut merged = local.to_vec();
-        let selected = blocks.iter().enumerate().filter(|(index, _)| mask & (1 << index) != 0);
-        for range in selected.flat_map(|(_, block)| *block) {
-            merged[range.clone()].copy_from_slice(&received[range.clone()]);
-        }
-        is_intact(&merged).then_some(merged)
-    })
 }
 
 /// Returns `None` unless the spans are ascending and disjoint, and have possible lengths.

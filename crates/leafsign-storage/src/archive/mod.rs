@@ -5,6 +5,7 @@
 //! | `frame`, `record` | the encoding of the stream |
 //! | `segments`, `writer`, `migration` | the files that hold the stream |
 //! | `checksums` | what reveals valid records that were not appended there |
+//! | `prefix` | the block hashes of the records that have no anchors |
 //! | `index` | the indexes on disk, and the request lookup |
 //! | `reader`, `search`, `scrub` | reads beside the appends |
 //! | `placeholders`, `placeholder_repair` | what stands in for records that no peer supplies |
@@ -15,6 +16,7 @@ mod index;
 mod migration;
 mod placeholder_repair;
 mod placeholders;
+mod prefix;
 mod reader;
 mod record;
 mod scrub;
@@ -31,6 +33,8 @@ use self::checksums::Checksums;
 use self::frame::Anchor;
 pub use self::frame::{HistoryHash, get_whole_records_len};
 use self::index::{Catalog, RequestIndex};
+pub use self::index::{IndexCheck, IndexCheckStep};
+pub use self::prefix::{BlockHash, BlockHashes, BlockLayout, InstalledHashes, compute_block_hash};
 pub use self::reader::ArchiveReader;
 pub use self::record::{
     Attribution, BindingRecord, EVENT_BLOB_KIND, LostRequests, MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN,
@@ -67,6 +71,7 @@ impl Archive {
     ) -> Result<Self> {
         let segments = Arc::new(Segments::new(file_system, options.archive_segment_len));
         migration::migrate_single_file(&segments, len)?;
+        prefix::load_hashes(&segments)?;
         let checksums = Arc::new(Checksums::new(segments.clone()));
         if !checksums.load_file(len)? {
             // The same checkpoint wrote it. It would give a placeholder another record's request.
@@ -86,7 +91,7 @@ impl Archive {
 
     pub fn is_own_file(name: &str) -> bool {
         [migration::FILE_NAME, migration::INDEX_FILE_NAME, index::tail::FILE_NAME].contains(&name)
-            || name == checksums::FILE_NAME
+            || [checksums::FILE_NAME, prefix::FILE_NAME].contains(&name)
             || segments::parse_file_name(name).is_some()
             || index::parse_file_name(name).is_some()
     }
@@ -290,7 +295,6 @@ impl Archive {
         let index = self.index.get_mut();
         index.stop_workers();
         self.writer.truncate(len)?;
-        self.reader.catalog.conflicts.remove_range(len..u64::MAX);
         *index = RequestIndex::open(self.reader.catalog.clone(), &self.options, &self.writer)?;
         Ok(())
     }
@@ -299,7 +303,7 @@ impl Archive {
         self.reader.clone()
     }
 
-    /// Returns whether `index` was built from misplaced records or placeholders that a repair has replaced since.
+    /// Returns whether `index` was built from placeholders that a repair has replaced since.
     fn reload_stale_index(&self, index: &mut RequestIndex) -> Result<bool> {
         let catalog = &self.reader.catalog;
         let Some(offset) = index.take_stale_offset() else { return Ok(false) };

@@ -18,6 +18,7 @@ use super::record::{
     LostRequests, MAX_BINDING_RECORD_LEN, MAX_BLOB_LEN, MIN_PLACEHOLDER_LEN, Record, RequestHash,
     encode_placeholder, parse_records_at, skip_records, starts_with_record,
 };
+use super::segments::PLACEHOLDER_DETAIL;
 use crate::{Result, StorageError};
 
 const SECTOR_LEN: usize = 512;
@@ -128,6 +129,11 @@ impl ArchiveReader {
     /// Adds a few of the records that got a placeholder without a request to [`Self::list_damage`].
     pub fn report_unrequested_records(&self) {
         self.catalog.segments.suspect_unrequested();
+    }
+
+    /// Returns the error of a read that needs the placeholder at `offset`, and adds that to [`Self::list_damage`].
+    pub fn report_placeholder(&self, offset: u64) -> StorageError {
+        self.catalog.segments.report_damage(offset, PLACEHOLDER_DETAIL)
     }
 
     /// Returns whether a placeholder starts at `offset`.

@@ -56,7 +56,7 @@ impl ArchiveReader {
         let range = start..start + records.len() as u64;
         // The receiver may overwrite a record with these, so no earlier verification counts.
         self.catalog.checksums.clear_cache();
-        let misplaced_offset = self.catalog.find_misplaced_offset(range.clone())?;
+        let misplaced_offset = self.catalog.checksums.find_mismatch(range.clone())?;
         let span_start = self.catalog.checksums.find_damaged_span(range)?;
         for offset in misplaced_offset.into_iter().chain(span_start) {
             records.truncate(offset.saturating_sub(start) as usize);
@@ -209,10 +209,6 @@ impl ArchiveReader {
     pub fn read_unverified(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         let segments = &self.catalog.segments;
         let range = offset..offset + len as u64;
-        if !self.catalog.checksums.can_verify(range.clone()) {
-            let scan_range = self.find_record_start(offset)?..range.end;
-            self.catalog.verify_bindings(scan_range, |_| Vec::new())?;
-        }
         if let Some(start) = self.catalog.checksums.find_mismatch(range.clone())? {
             return Err(segments.report_misplaced(start));
         }

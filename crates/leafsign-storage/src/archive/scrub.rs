@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use super::ArchiveReader;
-use super::frame::{ANCHORED_OVERHEAD_LEN, get_whole_records_len, is_anchored_frame};
+use super::frame::{ANCHORED_OVERHEAD_LEN, is_anchored_frame};
 use super::index::Placeholder;
 use super::index::terms::ZONE_LEN;
 use super::record::{
@@ -99,10 +99,15 @@ impl ArchiveReader {
     /// A record without an anchor is valid at any offset. It does not count as
     /// intact if the index contradicts it, or if it follows damage and either precedes an equal
     /// record or has an anchored copy. `records` are ignored from the first one that lacks its anchor.
+    ///
+    /// Where blocks have hashes, it writes only blocks that then have theirs, and no later record.
     pub fn repair(&self, offset: u64, records: &[u8]) -> Result<()> {
         let segments = &self.catalog.segments;
         let (end, flushed_len) = (offset + records.len() as u64, self.get_flushed_len());
         ensure_argument!(end <= flushed_len, "the copy ends at {end}, beyond {flushed_len}");
+        if let Some(installed) = self.find_installed_hashes(offset) {
+            return self.repair_blocks(&installed, offset, records);
+        }
         verify_received_records(records, offset)?;
         if is_placeholder_frame(records) {
             return self.split_at_peer_placeholder(offset, records);
@@ -112,9 +117,7 @@ impl ArchiveReader {
         {
             return self.fill_unknown_placeholder(local, records);
         }
-        for range in self.catalog.checksums.repair_spans(offset, records)? {
-            self.catalog.conflicts.remove_range(range);
-        }
+        self.catalog.checksums.repair_spans(offset, records)?;
         let records = &records[..find_missing_anchor(records, offset).unwrap_or(records.len())];
         let end = offset + records.len() as u64;
         let mut damaged_ranges = Vec::<std::ops::Range<usize>>::new();
@@ -182,31 +185,15 @@ impl ArchiveReader {
             if let Some(span_start) = span_start.filter(|span_start| *span_start > offset) {
                 return self.repair(offset, &records[..(span_start - offset) as usize]);
             }
-            // The peer may have a misplaced record too, after the one that this replica needs.
-            if let [first, _, ..] = &received_ranges[..]
-                && self.catalog.has_conflict(offset)
-            {
-                return self.repair(offset, &records[..first.end]);
-            }
             let cause = format!("the received record at offset {start} differs from an intact one");
             return Err(StorageError::InvalidArgument(cause));
         }
-        let replaced_ranges = Vec::from_iter(
-            damaged_ranges.iter().map(|it| offset + it.start as u64..offset + it.end as u64),
-        );
-        // A peer's placeholder confirms no record.
-        let compared_len = (received_ranges.iter())
-            .fold(0, |len, range| if range.start == len { range.end } else { len });
-        let guard = self
-            .catalog
-            .resolve_conflicts(offset..offset + compared_len as u64, &replaced_ranges)?;
         for range in damaged_ranges {
             segments.repair_at(offset + range.start as u64, &records[range])?;
         }
         for (start, suffix, is_overlay) in placeholder_suffixes {
             self.write_placeholder(start, suffix, is_overlay)?;
         }
-        drop(guard);
         segments.sync()?;
         segments.remove_suspects(offset..end);
         // The damage may continue.
@@ -215,37 +202,23 @@ impl ArchiveReader {
         Ok(())
     }
 
-    /// Like [`Self::repair`], for a peer's [`Self::read_unverified_copy`]. A record without an anchor
-    /// overwrites a valid one only if their span then has its checksum. Returns `InvalidArgument` if
-    /// none of `records` is usable.
-    pub fn merge_copy(&self, offset: u64, records: &[u8]) -> Result<()> {
-        let ranges = self.catalog.checksums.merge_copy(offset, records)?;
-        if ranges.is_empty() {
-            let usable_len = match is_anchored_frame(records) && !is_placeholder_frame(records) {
-                true => records.len(),
-                false => self.measure_replaceable_len(offset, records)?,
-            };
-            ensure_argument!(
-                usable_len > 0,
-                "no combination with the records at offset {offset} has the checksum of a span"
-            );
-            return self.repair(offset, &records[..usable_len]);
-        }
-        ranges.into_iter().for_each(|range| self.catalog.conflicts.remove_range(range));
-        self.catalog.segments.sync()?;
-        self.catalog.record_repair();
-        Ok(())
+    /// Like [`Self::repair`], for a peer's [`Self::read_unverified_copy`], whose span lacks its checksum.
+    /// Records without anchors replace only bytes in which no valid record or placeholder starts.
+    /// Returns `InvalidArgument` if none of `records` is usable.
+    pub fn repair_from_unverified(&self, offset: u64, records: &[u8]) -> Result<()> {
+        let is_checked = self.find_installed_hashes(offset).is_some()
+            || (is_anchored_frame(records) && !is_placeholder_frame(records));
+        let usable_len = match is_checked {
+            true => records.len(),
+            false => self.measure_replaceable_len(offset, records)?,
+        };
+        ensure_argument!(usable_len > 0, "the received record at offset {offset} may be misplaced");
+        self.repair(offset, &records[..usable_len])
     }
 
-    /// Returns the length of the first whole `records` that, written at `offset`, would overwrite
-    /// only one placeholder, or no valid record.
+    /// Returns the length of the first whole `records` that, written at `offset`, would overwrite no valid record.
     fn measure_replaceable_len(&self, offset: u64, records: &[u8]) -> Result<usize> {
         let segments = &self.catalog.segments;
-        if let Ok(Some(end)) = segments.find_placeholder_end(offset) {
-            return Ok(get_whole_records_len(
-                &records[..records.len().min((end - offset) as usize)],
-            ));
-        }
         let is_record = |bytes: &[u8], index: usize| {
             matches!(parse_records_at(bytes, offset + index as u64).next(), Some(Ok(_)))
         };
@@ -307,8 +280,6 @@ impl ArchiveReader {
                     .ok_or(error)
             })?;
             let starts = scan_start..cursor.offset;
-            let misplaced_offset =
-                self.catalog.find_misplaced_binding(starts.clone(), |_| Vec::new())?;
             match segments.scan_records(starts.clone(), |range, record| {
                 if let Record::Placeholder(_) = record {
                     segments.add_placeholder_suspect(range.start);
@@ -320,7 +291,6 @@ impl ArchiveReader {
                     result = result.and(Err(error));
                 }
                 Ok(ControlFlow::Continue(end) | ControlFlow::Break(end)) => {
-                    let end = misplaced_offset.unwrap_or(end).min(self.catalog.get_indexed_len());
                     return self.catalog.checksums.insert_range(starts.start..end).and(result);
                 }
                 Err(error) => return Err(error),

@@ -299,7 +299,7 @@ impl Search<'_> {
         let starts = window.start..window.end.min(self.range.end);
         let needs_checksum = first_term.is_none() || self.has_unanchored_record(starts.clone())?;
         if needs_checksum {
-            if let Some(start) = self.catalog.find_misplaced_offset(starts.clone())? {
+            if let Some(start) = self.catalog.checksums.find_mismatch(starts.clone())? {
                 return Err(self.segments.report_misplaced(start));
             }
             if let Some(start) = self.catalog.checksums.find_damaged_span(starts.clone())? {

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::{Mutex, RwLock};
 
 use super::frame::{Frame, FrameError, HEADER_LEN, get_frame_len};
+use super::prefix::{self, InstalledHashes};
 use super::record::{
     Record, describe_damage, has_placeholder, parse_records_at, verify_received_records,
 };
@@ -54,6 +55,7 @@ pub struct Segments {
     misplaced: Mutex<BTreeSet<u64>>,
     /// By offset, the placeholders that reads return in the place of the files' damaged bytes.
     overlays: RwLock<BTreeMap<u64, Vec<u8>>>,
+    installed_hashes: RwLock<Option<InstalledHashes>>,
 }
 
 #[derive(Default)]
@@ -78,6 +80,7 @@ impl Segments {
             unrequested: Mutex::default(),
             misplaced: Mutex::default(),
             overlays: RwLock::default(),
+            installed_hashes: RwLock::default(),
         }
     }
 
@@ -94,7 +97,22 @@ impl Segments {
         self.flushed_len.store(len, Ordering::Release);
     }
 
-    /// Returns `len` bytes from `offset`. A missing or short segment is `Corrupt`.
+    pub fn get_installed_hashes(&self) -> Option<InstalledHashes> {
+        self.installed_hashes.read().clone()
+    }
+
+    pub fn set_installed_hashes(&self, installed: Option<InstalledHashes>) {
+        *self.installed_hashes.write() = installed;
+    }
+
+    /// Returns the length of the prefix that the installed hashes cover.
+    pub fn get_hashed_len(&self) -> u64 {
+        let installed = self.installed_hashes.read();
+        installed.as_ref().map_or(0, |it| it.hashes.get_layout().get_prefix_len())
+    }
+
+    /// Returns `len` bytes from `offset`. A missing or short segment is `Corrupt`, and so is a block
+    /// that lacks its hash.
     pub fn read_unverified(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         let (mut bytes, end) = (vec![0; len], offset + len as u64);
         let get_index = |position: u64| (position.clamp(offset, end) - offset) as usize;
@@ -266,6 +284,10 @@ impl Segments {
     pub fn truncate(&self, len: u64) -> Result<()> {
         let _guard = self.directory_lock.write();
         self.set_flushed_len(len);
+        if len < self.get_hashed_len().max(1) {
+            self.set_installed_hashes(None);
+            self.file_system.remove_file(prefix::FILE_NAME)?;
+        }
         self.remove_suspects(0..u64::MAX);
         self.remove_overlays(len..u64::MAX);
         self.unrequested.lock().split_off(&len);
@@ -352,7 +374,33 @@ impl Segments {
         describe_damage(offset, detail)
     }
 
+    /// Like [`Self::read_files_unchecked`], and compares each overlapping block with its hash.
     fn read_files(&self, offset: u64, output: &mut [u8]) -> Result<()> {
+        let needs_hashes = offset < self.get_hashed_len() && !output.is_empty();
+        let Some(InstalledHashes { hashes, .. }) =
+            needs_hashes.then(|| self.get_installed_hashes()).flatten()
+        else {
+            return self.read_files_unchecked(offset, output);
+        };
+        let (layout, end) = (hashes.get_layout(), offset + output.len() as u64);
+        let indexes = layout.locate_blocks(offset..end);
+        let range = layout.locate_bytes(indexes.clone());
+        let mut bytes = vec![0; (range.end.max(end) - range.start) as usize];
+        self.read_files_unchecked(range.start, &mut bytes)?;
+        let mut blocks = layout.split_blocks(indexes.start, &bytes[..range.clone().count()]);
+        if let Some((index, _)) = blocks.find(|(index, block)| !hashes.matches_block(*index, block))
+        {
+            let start = layout.locate_bytes(index..index + 1).start;
+            let detail = format!("the block at offset {start} lacks its hash");
+            let name = format_file_name(start / self.segment_len);
+            return Err(StorageError::from_corruption(&name, detail));
+        }
+        output.copy_from_slice(&bytes[(offset - range.start) as usize..][..output.len()]);
+        Ok(())
+    }
+
+    /// Reads the files' bytes, whatever their hashes and overlays.
+    pub fn read_files_unchecked(&self, offset: u64, output: &mut [u8]) -> Result<()> {
         for (number, position, range) in self.split_range(offset, output.len()) {
             let result = self.open_segment(number)?.read_at(position, &mut output[range]);
             result.map_err(StorageError::classify_read_error)?;

@@ -18,6 +18,7 @@ use super::terms::{
     END_TERM, Entry, TABLE_COUNT, Table, TermHasher, WINDOW_LEN, ZONE_LEN, compute_id_term,
     compute_leaf_term,
 };
+use crate::archive::checksums::Checksums;
 use crate::archive::record::{BindingRecord, Record};
 use crate::archive::segments::Segments;
 use crate::{Result, StorageError};
@@ -27,8 +28,7 @@ pub const MERGE_FAN_IN: u64 = 4;
 
 pub struct Builder<'a> {
     pub segments: &'a Segments,
-    /// Fails if a range has a misplaced record.
-    pub verify_range: &'a dyn Fn(Range<u64>) -> Result<()>,
+    pub checksums: &'a Checksums,
     pub hasher: TermHasher,
     /// Makes the running call fail soon.
     pub is_cancelled: &'a AtomicBool,
@@ -36,12 +36,15 @@ pub struct Builder<'a> {
 
 /// The unsorted entries of one chunk.
 #[derive(Default)]
-struct ChunkEntries {
-    tables: [Vec<Entry>; TABLE_COUNT],
+pub struct ChunkEntries {
+    /// A request's qualifier is its key ID.
+    pub tables: [Vec<Entry>; TABLE_COUNT],
     /// The offset of the latest posting, by table, term and qualifier.
     latest_postings: HashMap<(u8, u64, u64), u64>,
     binding_counts: HashMap<u64, u64>,
-    placeholders: Vec<Placeholder>,
+    pub placeholders: Vec<Placeholder>,
+    /// Of the last record.
+    pub last_range: Range<u64>,
 }
 
 /// Writes the tables in the order of [`Table::ALL`], then the filters and the footer.
@@ -117,25 +120,10 @@ impl Builder<'_> {
     }
 
     fn build_chunk_run(&self, chunks: Range<u64>, start: u64) -> Result<Run> {
-        (self.verify_range)(start..start + self.segments.get_chunk_len())?;
-        let (mut entries, mut last_range) = (ChunkEntries::default(), start..start);
-        _ = self.segments.scan_records(
-            start..start + self.segments.get_chunk_len(),
-            |range, record| {
-                entries.add_zone_record(range.start, record.get_time_ms());
-                match record {
-                    Record::Binding(binding) => {
-                        entries.add_binding(&self.hasher, range.start, &binding)
-                    }
-                    Record::Blob { .. } => {}
-                    Record::Placeholder(requests) => {
-                        entries.placeholders.push(Placeholder { range: range.clone(), requests })
-                    }
-                }
-                last_range = range;
-                ControlFlow::Continue(())
-            },
-        )?;
+        let starts = start..start + self.segments.get_chunk_len();
+        self.checksums.verify_range(starts.clone())?;
+        let mut entries = ChunkEntries::scan_records(self.segments, &self.hasher, starts)?;
+        let last_range = entries.last_range.clone();
         let checksum = self.segments.read_unverified(last_range.start, 4)?;
         let zones = &entries.tables[Table::Zone as usize];
         let coverage = Coverage {
@@ -177,6 +165,28 @@ impl TermHasher {
 }
 
 impl ChunkEntries {
+    /// Returns the entries of the records that start in `starts`.
+    pub fn scan_records(
+        segments: &Segments,
+        hasher: &TermHasher,
+        starts: Range<u64>,
+    ) -> Result<Self> {
+        let mut entries = Self { last_range: starts.start..starts.start, ..Self::default() };
+        _ = segments.scan_records(starts, |range, record| {
+            entries.add_zone_record(range.start, record.get_time_ms());
+            match record {
+                Record::Binding(binding) => entries.add_binding(hasher, range.start, &binding),
+                Record::Blob { .. } => {}
+                Record::Placeholder(requests) => {
+                    entries.placeholders.push(Placeholder { range: range.clone(), requests })
+                }
+            }
+            entries.last_range = range;
+            ControlFlow::Continue(())
+        })?;
+        Ok(entries)
+    }
+
     fn add_zone_record(&mut self, offset: u64, time_ms: Option<u64>) {
         let zones = &mut self.tables[Table::Zone as usize];
         if zones.last().is_none_or(|zone| zone.term / ZONE_LEN != offset / ZONE_LEN) {

@@ -10,7 +10,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::builder::{Builder, MERGE_FAN_IN};
-use super::conflicts::Conflicts;
 use super::filter::Filter;
 use super::run::Run;
 use super::tail::TailWriter;
@@ -29,7 +28,8 @@ const MAX_INLINE_LOAD_COUNT: u64 = 32 << 10;
 pub struct Catalog {
     pub segments: Arc<Segments>,
     pub checksums: Arc<Checksums>,
-    pub conflicts: Conflicts,
+    /// The lowest offset from which the appender must index the records again.
+    pub(super) stale_offset: Mutex<Option<u64>>,
     pub tail_writer: TailWriter,
     state: Mutex<State>,
     state_changed: Condvar,
@@ -89,7 +89,7 @@ impl Catalog {
         Self {
             segments,
             checksums,
-            conflicts: Conflicts::default(),
+            stale_offset: Mutex::default(),
             tail_writer: TailWriter::default(),
             state: Mutex::default(),
             state_changed: Condvar::new(),
@@ -140,11 +140,19 @@ impl Catalog {
         Ok(zone_start.min(run.get_coverage().range.end))
     }
 
-    /// Returns the start of the latest indexed zone. Later records may not have been compared with
-    /// the memtables yet.
-    pub fn get_indexed_len(&self) -> u64 {
-        let state = self.state.lock();
-        state.zone_starts.last().copied().unwrap_or(0).max(state.get_indexed_end().1)
+    /// Returns the offset from which the caller must index the records again.
+    pub fn take_stale_offset(&self) -> Option<u64> {
+        self.stale_offset.lock().take()
+    }
+
+    /// Durably removes the file of the run that covers `offset`.
+    pub fn remove_run_file(&self, offset: u64) -> Result<()> {
+        let (runs, file_system) = (self.list_runs(), &self.segments.file_system);
+        let run = runs.iter().find(|run| run.get_coverage().range.contains(&offset));
+        run.map_or(Ok(()), |run| {
+            file_system.remove_file(&run.file.name)?;
+            file_system.sync_directory()
+        })
     }
 
     /// Returns the first record of each zone after the runs.
@@ -337,10 +345,7 @@ impl Catalog {
     fn run_task(&self, task: Task, hasher: TermHasher) -> Result<()> {
         let builder = Builder {
             segments: &self.segments,
-            verify_range: &|range| {
-                self.checksums.verify_range(range.clone())?;
-                self.verify_bindings(range, |_| Vec::new())
-            },
+            checksums: &self.checksums,
             hasher,
             is_cancelled: &self.is_stopping,
         };

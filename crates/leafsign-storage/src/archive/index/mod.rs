@@ -7,11 +7,10 @@
 
 mod builder;
 mod catalog;
-mod conflicts;
+mod check;
 mod filter;
 mod memory;
 mod memtable;
-mod misplacement;
 mod offset_cache;
 mod placeholders;
 mod read_ahead;
@@ -33,6 +32,7 @@ use foldhash::HashMap;
 
 pub use self::catalog::Catalog;
 use self::catalog::TaskKind;
+pub use self::check::{IndexCheck, IndexCheckStep};
 use self::filter::Filter;
 use self::memtable::Memtable;
 use self::offset_cache::OffsetCache;
@@ -307,7 +307,6 @@ impl RequestIndex {
             // Before the read, so that a concurrent repair cannot pass outdated bytes.
             let range = verified_end.max(offset)..offset + SCAN_READ_LEN as u64;
             verified_end = verified_end.max(self.catalog.checksums.verify_range(range)?);
-            self.verify_bindings(offset..offset + SCAN_READ_LEN as u64)?;
             let records = writer.read_records(offset, SCAN_READ_LEN)?;
             self.insert_records(&records, offset)?;
             if self.open_memtable.range.end <= self.catalog.segments.get_flushed_len() {
@@ -317,15 +316,6 @@ impl RequestIndex {
             }
         }
         Ok(())
-    }
-
-    /// Fails with `DamagedRecord` if a binding in `range`, which no memtable covers, is a duplicate.
-    fn verify_bindings(&self, range: Range<u64>) -> Result<()> {
-        self.catalog.verify_bindings(range, |binding| {
-            let hash = compute_binding_hash(&self.hasher, binding);
-            let memtables = self.closed_memtables.iter().chain([&self.open_memtable]);
-            memtables.flat_map(|memtable| memtable.find_offsets(hash)).collect()
-        })
     }
 
     fn insert_records(&mut self, records: &[u8], offset: u64) -> Result<()> {

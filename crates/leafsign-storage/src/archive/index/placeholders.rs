@@ -94,7 +94,7 @@ impl Placeholder {
 impl Catalog {
     /// Calls `change`, after which the next lookup indexes the records from `offset` again.
     pub fn invalidate_index(&self, offset: u64, change: impl FnOnce()) -> Result<()> {
-        let mut stale_offset = self.conflicts.stale_offset.lock();
+        let mut stale_offset = self.stale_offset.lock();
         *stale_offset = Some(stale_offset.map_or(offset, |other| other.min(offset)));
         self.remove_run_file(offset)?;
         change();

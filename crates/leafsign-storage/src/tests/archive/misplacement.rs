@@ -179,26 +179,7 @@ fn scrub_adds_the_checksums_that_release_0_3_did_not_write() {
     fixture.assert_rebuild_hides_nothing();
 }
 
-/// Returns archives without checksums, in each of which 3 records have overwritten earlier or later
-/// ones, with their options. The longer segment length leaves every record without a run.
-fn list_overwritten_archives() -> impl Iterator<Item = (Fixture, StorageOptions)> {
-    let cases = [(0, 8), (8, 0), (1, 4), (90, 20), (20, 96), (96, 20)];
-    let cases = [SEGMENT_LEN, 1 << 20].map(|len| cases.map(|indexes| (len, indexes)));
-    cases.into_iter().flatten().map(|(archive_segment_len, (source_index, target_index))| {
-        let options = StorageOptions { archive_segment_len, ..create_options() };
-        let disk = MemoryFileSystem::new();
-        let len =
-            fill_archive(&mut Archive::open(share_disk(&disk), &options, 0).unwrap(), NUMBERS);
-        let peer = Archive::open(share_disk(&disk.deep_copy()), &options, len).unwrap();
-        let (peer, record_len) = (peer.create_reader(), len as usize / NUMBERS.count());
-        let block = &read_stream(&peer)[source_index * record_len..][..3 * record_len];
-        write_stream(&disk, archive_segment_len, (target_index * record_len) as u64, block);
-        disk.remove_file(CHECKSUMS_FILE).unwrap();
-        (Fixture { disk, peer, len }, options)
-    })
-}
-
-fn write_stream(disk: &MemoryFileSystem, segment_len: u64, start: u64, bytes: &[u8]) {
+pub fn write_stream(disk: &MemoryFileSystem, segment_len: u64, start: u64, bytes: &[u8]) {
     for (offset, byte) in (start..).zip(bytes) {
         let file = disk.open_file(&Archive::format_segment_name(offset / segment_len));
         file.unwrap()
@@ -206,155 +187,6 @@ fn write_stream(disk: &MemoryFileSystem, segment_len: u64, start: u64, bytes: &[
             .write_at(SEGMENT_HEADER_LEN + offset % segment_len, &[*byte])
             .unwrap();
     }
-}
-
-/// Repairs the reported damage, and asserts that every binding is found, after a restart too.
-fn assert_repairs_bindings(fixture: &Fixture, options: &StorageOptions, archive: Archive) {
-    let reader = archive.create_reader();
-    for _ in NUMBERS {
-        let Some(offset) = reader.list_damage().unwrap().pop_first() else { break };
-        reader.repair(offset, &fixture.peer.read_copy(offset..fixture.len).unwrap()).unwrap();
-    }
-    assert!(read_stream(&reader) == read_stream(&fixture.peer));
-    let restarted = Archive::open(share_disk(&fixture.disk.deep_copy()), options, fixture.len);
-    for archive in [archive, restarted.unwrap()] {
-        for number in NUMBERS {
-            assert_eq!(
-                find_number(&archive, number).unwrap(),
-                Some(create_binding(number, number))
-            );
-        }
-        scrub_once(&archive.create_reader());
-        assert_eq!(archive.create_reader().list_damage().unwrap().pop_first(), None);
-    }
-}
-
-#[test]
-fn rebuilt_index_hides_no_binding_that_was_overwritten_before_the_upgrade() {
-    for (fixture, options) in list_overwritten_archives() {
-        fixture.remove_indexes();
-        let archive = Archive::open(share_disk(&fixture.disk), &options, fixture.len).unwrap();
-        for _ in 0..2 {
-            assert!(NUMBERS.into_iter().all(|it| !matches!(find_number(&archive, it), Ok(None))));
-            assert!(is_corrupt(count_matches(&archive, &SearchFilter::default())));
-            scrub_once(&archive.create_reader());
-        }
-        assert_repairs_bindings(&fixture, &options, archive);
-    }
-}
-
-#[test]
-fn indexes_again_after_the_repair_of_a_duplicate_that_was_indexed_before_its_original() {
-    // The two records are further apart than one read of the indexing.
-    for archive_segment_len in [200_000, 4 << 20] {
-        let options = StorageOptions { archive_segment_len, ..create_options() };
-        let disk = MemoryFileSystem::new();
-        let mut archive = Archive::open(share_disk(&disk), &options, 0).unwrap();
-        fill_archive(&mut archive, NUMBERS.start..450);
-        archive.append_blob(1, &[0; 600_000]).unwrap();
-        let (source_offset, len) = (archive.len(), fill_archive(&mut archive, 450..NUMBERS.end));
-        drop(archive);
-        let peer = Archive::open(share_disk(&disk.deep_copy()), &options, len).unwrap();
-        let fixture = Fixture { disk, peer: peer.create_reader(), len };
-        let record = fixture.peer.read_raw(source_offset, len, 0).unwrap();
-        write_stream(&fixture.disk, archive_segment_len, 0, &record);
-        fixture.remove_indexes();
-        fixture.disk.remove_file(CHECKSUMS_FILE).unwrap();
-        let archive = Archive::open(share_disk(&fixture.disk), &options, len).unwrap();
-        assert!(is_corrupt(find_number(&archive, NUMBERS.start)));
-        assert!(archive.create_reader().read_copy(0..len).unwrap().is_empty());
-        assert_repairs_bindings(&fixture, &options, archive);
-    }
-}
-
-#[test]
-fn first_scrub_and_earlier_reads_report_bindings_that_were_overwritten_before_the_upgrade() {
-    for is_scrubbed in [false, true] {
-        for (fixture, options) in list_overwritten_archives() {
-            let archive = Archive::open(share_disk(&fixture.disk), &options, fixture.len).unwrap();
-            let reader = archive.create_reader();
-            if is_scrubbed {
-                scrub_once(&reader);
-            } else {
-                assert!(is_corrupt(count_matches(&archive, &SearchFilter::default())));
-                assert!(is_corrupt(reader.read_unverified(0, fixture.len as usize)));
-                let copy = reader.read_copy(0..fixture.len).unwrap();
-                assert!(read_stream(&fixture.peer).starts_with(&copy));
-            }
-            assert_repairs_bindings(&fixture, &options, archive);
-        }
-    }
-}
-
-#[test]
-fn placeholder_of_a_run_hides_no_overwritten_binding_of_its_span() {
-    let (disk, mut archive) = create_single_span(None, NUMBERS);
-    let (offset, bindings_len) = (get_record_offset(&archive, 50), archive.len());
-    archive.append_blob(1, &[0; 1 << 20]).unwrap();
-    let len = fill_archive(&mut archive, 0..0);
-    assert_eq!(list_files(&disk, RUN_PREFIX).len(), 1);
-    let peer = open_large_archive(&disk.deep_copy(), len).create_reader();
-    let (fixture, reader) = (Fixture { disk, peer, len: bindings_len }, archive.create_reader());
-    let target_offset = get_record_offset(&archive, HIDDEN_INDEXES.start as usize);
-    fixture.disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + offset + 20));
-    assert!(reader.insert_placeholders(offset).unwrap());
-    fixture.misplace_block(0);
-    let mut visit = |_: Record<'_>| ControlFlow::Continue(());
-    assert!(is_corrupt(reader.search(&SearchFilter::default(), 0..offset, u64::MAX, &mut visit)));
-    assert_eq!(reader.read_copy(0..len).unwrap().len() as u64, target_offset);
-    reader.repair(target_offset, &fixture.peer.read_copy(target_offset..offset).unwrap()).unwrap();
-    assert!(reader.read_copy(0..offset).unwrap() == fixture.peer.read_copy(0..offset).unwrap());
-}
-
-/// Returns an archive whose runs were built after binding 401 had overwritten binding 450, as
-/// release 0.3.0 does.
-fn create_misindexed_archive() -> (Fixture, Archive) {
-    let fixture = Fixture { disk: MemoryFileSystem::new(), ..Fixture::create_intact(None) };
-    let mut archive = open_archive(&fixture.disk, 0).unwrap();
-    for numbers in [NUMBERS.start..450, 401..402, 451..NUMBERS.end] {
-        fill_archive(&mut archive, numbers);
-    }
-    drop(archive);
-    fixture.disk.remove_file(CHECKSUMS_FILE).unwrap();
-    let archive = open_archive(&fixture.disk, fixture.len).unwrap();
-    (fixture, archive)
-}
-
-#[test]
-fn first_scrub_replaces_a_run_that_release_0_3_built_from_overwritten_records() {
-    let (fixture, archive) = create_misindexed_archive();
-    scrub_once(&archive.create_reader());
-    assert_repairs_bindings(&fixture, &create_options(), archive);
-}
-
-#[test]
-#[should_panic(expected = "known issue: the run hides binding 450")]
-fn known_issue_run_of_release_0_3_hides_no_binding_before_the_first_scrub() {
-    let result = find_number(&create_misindexed_archive().1, 450);
-    assert!(!matches!(result, Ok(None)), "known issue: the run hides binding 450");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the copy hides binding 450")]
-fn known_issue_copy_from_release_0_3_hides_no_overwritten_binding() {
-    let records = read_stream(&create_misindexed_archive().1.create_reader());
-    let mut copy = open_archive(&MemoryFileSystem::new(), 0).unwrap();
-    let result = copy.append_raw(&records).and_then(|()| find_number(&copy, 450));
-    assert!(!matches!(result, Ok(None)), "known issue: the copy hides binding 450");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a blob hides binding 401")]
-fn known_issue_rebuilt_index_hides_no_binding_that_a_blob_overwrote_before_the_upgrade() {
-    let fixture = Fixture::create_intact(None);
-    let mut source = open_archive(&MemoryFileSystem::new(), 0).unwrap();
-    source.append_blob(1, &vec![0; fixture.len as usize / NUMBERS.count() - 9]).unwrap();
-    source.flush().unwrap();
-    write_stream(&fixture.disk, SEGMENT_LEN, 0, &read_stream(&source.create_reader()));
-    fixture.remove_indexes();
-    fixture.disk.remove_file(CHECKSUMS_FILE).unwrap();
-    let result = find_number(&open_archive(&fixture.disk, fixture.len).unwrap(), 401);
-    assert!(!matches!(result, Ok(None)), "known issue: a blob hides binding 401");
 }
 
 /// Returns two disks whose only chunks have another binding and the same blob, with their lengths.
@@ -584,22 +416,11 @@ fn placeholder_hides_no_overwritten_binding_of_its_span() {
 /// Overwrites another binding of each of three replicas with `block`, and returns whether repairs
 /// from each other restore all three.
 fn repairs_three_replicas(history_hash: Option<[u8; 4]>, block: &[u8]) -> bool {
-    repairs_overwritten_bindings(history_hash, block, [&[20], &[50], &[80]])
-}
-
-/// Like [`repairs_three_replicas`], with `block` at each of a replica's `record_indexes`.
-fn repairs_overwritten_bindings(
-    history_hash: Option<[u8; 4]>,
-    block: &[u8],
-    record_indexes: [&[usize]; 3],
-) -> bool {
     let expected = read_stream(&create_single_span(history_hash, NUMBERS).1.create_reader());
-    let archives = record_indexes.map(|indexes| {
+    let archives = [20, 50, 80].map(|index| {
         let (disk, archive) = create_single_span(history_hash, NUMBERS);
-        for index in indexes {
-            let position = SEGMENT_HEADER_LEN + get_record_offset(&archive, *index);
-            disk.open_file(FIRST_SEGMENT).unwrap().unwrap().write_at(position, block).unwrap();
-        }
+        let position = SEGMENT_HEADER_LEN + get_record_offset(&archive, index);
+        disk.open_file(FIRST_SEGMENT).unwrap().unwrap().write_at(position, block).unwrap();
         archive
     });
     let (readers, len) = (archives.each_ref().map(Archive::create_reader), expected.len());
@@ -609,8 +430,10 @@ fn repairs_overwritten_bindings(
         for offset in reader.list_damage().unwrap() {
             let records = peer.read_copy(offset..len as u64).unwrap();
             _ = match records.is_empty() {
-                true => reader
-                    .merge_copy(offset, &peer.read_unverified_copy(offset..len as u64).unwrap()),
+                true => reader.repair_from_unverified(
+                    offset,
+                    &peer.read_unverified_copy(offset..len as u64).unwrap(),
+                ),
                 false => reader.repair(offset, &records),
             };
         }
@@ -628,36 +451,6 @@ fn repairs_anchored_records_that_each_replica_has_overwritten_in_one_span() {
 }
 
 #[test]
-fn repairs_a_span_in_which_each_replica_has_another_misplaced_record() {
-    for numbers in [401..402, 401..415] {
-        let block = read_stream(&create_single_span(None, numbers).1.create_reader());
-        assert!(repairs_three_replicas(None, &block));
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: no two copies have the whole span")]
-fn known_issue_repairs_a_span_in_which_each_pair_of_replicas_lacks_a_record() {
-    let block = read_stream(&create_single_span(None, [401]).1.create_reader());
-    let is_repaired = repairs_overwritten_bindings(None, &block, [&[20, 50], &[50, 80], &[20, 80]]);
-    assert!(is_repaired, "known issue: no two copies have the whole span");
-}
-
-#[test]
-#[should_panic(expected = "known issue: copies that differ in over 8 blocks are not merged")]
-fn known_issue_repairs_a_span_whose_copies_differ_in_over_8_blocks() {
-    let block = read_stream(&create_single_span(None, [401]).1.create_reader());
-    // Two copies differ in `2 * block_count` blocks.
-    let repairs_blocks = |block_count: usize| {
-        let indexes =
-            [10, 13, 16].map(|start| Vec::from_iter((start..).step_by(9).take(block_count)));
-        repairs_overwritten_bindings(None, &block, indexes.each_ref().map(Vec::as_slice))
-    };
-    assert!(repairs_blocks(4));
-    assert!(repairs_blocks(9), "known issue: copies that differ in over 8 blocks are not merged");
-}
-
-#[test]
 fn copies_and_scans_pass_no_misplaced_record_beside_a_damaged_one() {
     let block = read_stream(&create_single_span(None, 401..405).1.create_reader());
     let torn_block = &block[..block.len() - 50];
@@ -669,7 +462,6 @@ fn copies_and_scans_pass_no_misplaced_record_beside_a_damaged_one() {
     assert!(is_corrupt(reader.read_unverified(0, end as usize)));
     let mut visit = |_: Record<'_>| ControlFlow::Continue(());
     assert!(is_corrupt(reader.search(&SearchFilter::default(), 0..end, u64::MAX, &mut visit)));
-    assert!(repairs_three_replicas(None, torn_block));
 }
 
 #[test]
@@ -685,7 +477,7 @@ fn repair_replaces_no_intact_record_that_was_misread_once() {
         write_stream(&peer_disk, peer.get_segment_len(), offset, &record);
         assert!(peer_reader.read_copy(offset..peer.len()).unwrap().is_empty());
         reader.report_misplaced(offset);
-        assert!(is_invalid_argument(reader.merge_copy(offset, &record)));
+        assert!(is_invalid_argument(reader.repair_from_unverified(offset, &record)));
         if history_hash.is_some() {
             assert!(is_invalid_argument(reader.repair(offset, &record)));
         }
@@ -700,7 +492,6 @@ fn unverified_copy_overwrites_no_intact_record_after_a_damaged_one() {
     let [offset, next_offset, later_offset] =
         [20, 21, 80].map(|index| get_record_offset(&archive, index));
     write_stream(&peer_disk, peer.get_segment_len(), next_offset, &expected[..offset as usize]);
-    // No combination with a copy that ends at `later_offset` has the span's checksum.
     for start in [offset, later_offset] {
         disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + start + 20));
     }
@@ -710,16 +501,15 @@ fn unverified_copy_overwrites_no_intact_record_after_a_damaged_one() {
     let longer_record = read_stream(&blob_source.create_reader());
     for range in [offset..later_offset, later_offset..peer.len()] {
         let records = peer.create_reader().read_unverified_copy(range.clone()).unwrap();
-        reader.merge_copy(range.start, &records).unwrap();
+        reader.repair_from_unverified(range.start, &records).unwrap();
         let actual = reader.read_raw(0, range.end, usize::MAX).unwrap();
         assert!(actual == expected[..range.end as usize]);
-        assert!(is_invalid_argument(reader.merge_copy(later_offset, &longer_record)));
+        assert!(is_invalid_argument(reader.repair_from_unverified(later_offset, &longer_record)));
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: a misplaced record replaces a placeholder")]
-fn known_issue_misplaced_record_of_a_peer_replaces_no_placeholder() {
+fn misplaced_record_of_a_peer_replaces_no_placeholder() {
     let record = read_stream(&create_single_span(None, [401]).1.create_reader());
     let [(disk, archive), (peer_disk, peer)] = [(); 2].map(|()| create_single_span(None, NUMBERS));
     let (reader, peer_reader) = (archive.create_reader(), peer.create_reader());
@@ -728,51 +518,16 @@ fn known_issue_misplaced_record_of_a_peer_replaces_no_placeholder() {
     disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + offset + 20));
     assert!(reader.insert_placeholders(offset).unwrap() && reader.is_placeholder(offset));
     assert!(peer_reader.read_copy(offset..peer.len()).unwrap().is_empty());
-    _ = reader.merge_copy(offset, &peer_reader.read_unverified_copy(offset..peer.len()).unwrap());
+    _ = reader.repair_from_unverified(
+        offset,
+        &peer_reader.read_unverified_copy(offset..peer.len()).unwrap(),
+    );
     // The retry of the lost binding still fails, also after a restart.
     let restarted = open_large_archive(&disk.deep_copy(), archive.len());
     for archive in [&archive, &restarted] {
         assert!(is_corrupt(find_number(archive, NUMBERS.start + 20)));
     }
-    assert!(
-        reader.is_placeholder(offset),
-        "known issue: a misplaced record replaces a placeholder"
-    );
-}
-
-#[test]
-fn repairs_a_span_in_which_each_replica_has_another_unaligned_block() {
-    let block = read_stream(&create_single_span(None, 401..405).1.create_reader());
-    assert!(repairs_three_replicas(None, &block[10..]));
-}
-
-#[test]
-fn merges_two_copies_unless_both_lack_one_record() {
-    let block = read_stream(&create_single_span(None, [401, 402]).1.create_reader());
-    let intact_stream = read_stream(&create_single_span(None, NUMBERS).1.create_reader());
-    let cases: [(&[u64], &[u64], bool); 4] = [
-        (&[20], &[22], true),
-        (&[22], &[20], true),
-        (&[10, 30], &[20, 40], true),
-        (&[20], &[21], false),
-    ];
-    for (local_indexes, peer_indexes, is_repairable) in cases {
-        let [local, peer] = [local_indexes, peer_indexes].map(|indexes| {
-            let (disk, archive) = create_single_span(None, NUMBERS);
-            for index in indexes {
-                write_stream(
-                    &disk,
-                    archive.get_segment_len(),
-                    index * block.len() as u64 / 2,
-                    &block,
-                );
-            }
-            archive.create_reader()
-        });
-        let expected = if is_repairable { intact_stream.clone() } else { read_stream(&local) };
-        assert_eq!(local.merge_copy(0, &read_stream(&peer)).is_ok(), is_repairable);
-        assert!(read_stream(&local) == expected);
-    }
+    assert!(reader.is_placeholder(offset));
 }
 
 #[test]

@@ -2,6 +2,7 @@ mod damage;
 mod migration;
 mod misplacement;
 mod placeholders;
+mod prefix;
 mod search;
 mod unknown_requests;
 

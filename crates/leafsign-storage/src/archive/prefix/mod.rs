@@ -1,0 +1,229 @@
+//! The *unanchored prefix*: the records from before cluster version 4, each of which is valid at any
+//! offset (journal/archive-verification.md).
+//!
+//! The ledger verifies the prefix once, and then installs a hash per block. From then on, a block
+//! that lacks its hash reads like a bad sector, and a repair writes only blocks that have theirs.
+
+mod hashes;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use leafsign_protocol::{decode, encode};
+use serde::{Deserialize, Serialize};
+
+pub use self::hashes::{BlockHash, BlockHashes, BlockLayout, compute_block_hash};
+use super::checksums::Checksums;
+use super::index::Catalog;
+use super::record::MAX_COPY_LEN;
+use super::segments::Segments;
+use super::{Archive, ArchiveReader};
+use crate::error::ensure_argument;
+use crate::{Result, StorageError, read_document, write_document};
+
+pub const FILE_NAME: &str = "archive-block-hashes";
+const FORMAT_VERSION: u32 = 1;
+/// Starts the name of a block that a repair has replaced with one of an accepted prefix.
+const REPLACED_BLOCK_PREFIX: &str = "replaced-block-";
+
+/// The hashes that reads are compared with.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct InstalledHashes {
+    pub hashes: BlockHashes,
+    /// Whether an operator has accepted the prefix without a proof. A block that lacks its hash may
+    /// then be the intact one, so a repair keeps it in a file.
+    pub is_accepted: bool,
+    /// Whether the indexes list exactly the records of these blocks.
+    pub is_index_verified: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct HashesFile {
+    prefix_len: u64,
+    hashes: Bytes,
+    is_accepted: bool,
+    is_index_verified: bool,
+}
+
+impl Archive {
+    /// Returns whether lookups and searches in the prefix are exact.
+    pub fn is_prefix_verified(&self) -> bool {
+        self.reader.get_installed_hashes().is_some_and(|installed| installed.is_index_verified)
+    }
+
+    /// Compares every later read of the prefix with `hashes`. It writes no file.
+    pub fn install_hashes(&mut self, hashes: BlockHashes, is_accepted: bool) -> Result<()> {
+        let (prefix_len, catalog) = (hashes.get_layout().get_prefix_len(), &self.reader.catalog);
+        let flushed_len = catalog.segments.get_flushed_len();
+        ensure_argument!(
+            prefix_len <= flushed_len,
+            "prefix_len {prefix_len} exceeds {flushed_len}"
+        );
+        let previous = self.reader.get_installed_hashes();
+        let is_index_verified =
+            previous.is_some_and(|it| it.hashes == hashes && it.is_index_verified);
+        let installed = InstalledHashes { hashes, is_accepted, is_index_verified };
+        catalog.segments.set_installed_hashes(Some(installed));
+        catalog.checksums.remove_prefix(prefix_len);
+        Ok(())
+    }
+}
+
+impl ArchiveReader {
+    pub fn get_installed_hashes(&self) -> Option<InstalledHashes> {
+        self.catalog.segments.get_installed_hashes()
+    }
+
+    pub fn get_block_layout(&self, prefix_len: u64) -> BlockLayout {
+        BlockLayout::new(prefix_len, self.catalog.segments.segment_len)
+    }
+
+    /// Makes the next opening of the archive install the present hashes. No truncation may run.
+    pub fn save_installed_hashes(&self) -> Result<()> {
+        let Some(InstalledHashes { hashes, is_accepted, is_index_verified }) =
+            self.get_installed_hashes()
+        else {
+            return Ok(());
+        };
+        let (prefix_len, hashes) =
+            (hashes.get_layout().get_prefix_len(), hashes.as_bytes().clone());
+        let bytes = encode(&HashesFile { prefix_len, hashes, is_accepted, is_index_verified });
+        write_document(&*self.catalog.segments.file_system, FILE_NAME, FORMAT_VERSION, &bytes)
+    }
+
+    /// Returns the files' unverified bytes of the blocks at `indexes`, with zeros in place of each
+    /// unreadable block.
+    pub fn read_blocks(&self, layout: BlockLayout, indexes: Range<u64>) -> Result<Vec<u8>> {
+        let range = layout.locate_bytes(indexes.clone());
+        let mut bytes = vec![0; range.clone().count()];
+        match self.catalog.segments.read_files_unchecked(range.start, &mut bytes) {
+            Err(error) if error.is_corruption() && indexes.end - indexes.start == 1 => {
+                Ok(vec![0; bytes.len()])
+            }
+            Err(error) if error.is_corruption() => {
+                let middle = indexes.start.midpoint(indexes.end);
+                let left = self.read_blocks(layout, indexes.start..middle)?;
+                Ok([left, self.read_blocks(layout, middle..indexes.end)?].concat())
+            }
+            result => result.map(|()| bytes),
+        }
+    }
+
+    /// Returns the unverified blocks from the one that contains `offset`, for one reply to a peer.
+    pub fn read_block_copy(&self, layout: BlockLayout, offset: u64) -> Result<Vec<u8>> {
+        let start = layout.find_block_start(offset);
+        let indexes = layout.locate_blocks(offset..start.saturating_add(MAX_COPY_LEN as u64));
+        self.read_blocks(layout, indexes)
+    }
+
+    /// Repairs from a peer's [`Self::read_block_copy`] at `offset`, whatever the peer's history or damage.
+    pub fn repair_from_block_copy(&self, offset: u64, blocks: &[u8]) -> Result<()> {
+        let installed = self.find_installed_hashes(offset).ok_or_else(|| {
+            StorageError::InvalidArgument(format!("no block hash covers offset {offset}"))
+        })?;
+        let start = installed.hashes.get_layout().find_block_start(offset);
+        self.repair_blocks(&installed, start, blocks)
+    }
+
+    /// Returns a reader of the same files that has `substitutes` in place of the blocks at their
+    /// indexes, and compares the other blocks with `hashes`. It has no index and no placeholder of
+    /// this reader, and keeps its suspected damage to itself.
+    pub fn create_view(&self, hashes: BlockHashes, substitutes: BTreeMap<u64, Bytes>) -> Self {
+        let own = &self.catalog.segments;
+        let segments = Arc::new(Segments::new(own.file_system.clone(), own.segment_len));
+        segments.set_flushed_len(own.get_flushed_len());
+        for (index, block) in substitutes {
+            assert!(hashes.matches_block(index, &block), "substitute {index} lacks its hash");
+            let offset = hashes.get_layout().locate_bytes(index..index + 1).start;
+            segments.insert_overlay(offset, block.into());
+        }
+        let installed = InstalledHashes { hashes, is_accepted: false, is_index_verified: false };
+        segments.set_installed_hashes(Some(installed));
+        let checksums = Arc::new(Checksums::new(segments.clone()));
+        Self { catalog: Arc::new(Catalog::new(segments, checksums)) }
+    }
+
+    /// Makes [`Self::list_damage`] examine the record at `offset`, at which a view has failed.
+    pub fn suspect_record(&self, offset: u64) {
+        self.catalog.segments.add_suspect(offset);
+    }
+
+    /// Returns the installed hashes if they cover `offset`.
+    pub(super) fn find_installed_hashes(&self, offset: u64) -> Option<InstalledHashes> {
+        self.get_installed_hashes().filter(|it| offset < it.hashes.get_layout().get_prefix_len())
+    }
+
+    /// Durably replaces each block that lacks its hash, and has it with `bytes` written at `offset`.
+    /// Returns `InvalidArgument` if there is a block without its hash, and none is replaced.
+    pub(super) fn repair_blocks(
+        &self,
+        InstalledHashes { hashes, is_accepted, .. }: &InstalledHashes,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<()> {
+        let (segments, layout) = (&self.catalog.segments, hashes.get_layout());
+        ensure_argument!(!bytes.is_empty(), "the copy at offset {offset} is empty");
+        let indexes = layout.locate_blocks(offset..offset + bytes.len() as u64);
+        let start = layout.find_block_start(offset);
+        let end = layout.get_prefix_len().min(offset + bytes.len() as u64);
+        let mut patched = self.read_blocks(layout, indexes.clone())?;
+        patched[(offset - start) as usize..(end - start) as usize]
+            .copy_from_slice(&bytes[..(end - offset) as usize]);
+        let (mut repaired_count, mut damaged_offset) = (0, None);
+        for (index, block) in layout.split_blocks(indexes.start, &patched) {
+            let block_offset = layout.locate_bytes(index..index + 1).start;
+            let mut local = vec![0; block.len()];
+            let is_readable = match segments.read_files_unchecked(block_offset, &mut local) {
+                Err(error) if error.is_corruption() => false,
+                result => result.map(|()| true)?,
+            };
+            if is_readable && hashes.matches_block(index, &local) {
+                continue;
+            }
+            if !hashes.matches_block(index, block) {
+                damaged_offset.get_or_insert(block_offset);
+                continue;
+            }
+            if *is_accepted && is_readable {
+                let name = format!("{REPLACED_BLOCK_PREFIX}{block_offset}");
+                crate::replace_file(&*segments.file_system, &name, &local)?;
+            }
+            segments.repair_at(block_offset, block)?;
+            repaired_count += 1;
+        }
+        segments.sync()?;
+        if let Some(block_offset) = damaged_offset.filter(|_| repaired_count == 0) {
+            let cause = format!("the received block at offset {block_offset} lacks its hash");
+            return Err(StorageError::InvalidArgument(cause));
+        }
+        segments.remove_suspects(offset..end);
+        // The damage may continue.
+        segments.add_suspect(damaged_offset.unwrap_or(end));
+        self.catalog.record_repair();
+        Ok(())
+    }
+}
+
+/// Installs the saved hashes in `segments`. The ledger supplies
+/// the hashes again if the file is missing or damaged.
+pub fn load_hashes(segments: &Segments) -> Result<()> {
+    let result = read_document(&*segments.file_system, FILE_NAME, FORMAT_VERSION);
+    let bytes = match result.map_err(StorageError::classify_read_error) {
+        Err(error) if error.is_corruption() => {
+            tracing::warn!(%error, "verifying the archive's unanchored prefix again");
+            None
+        }
+        result => result?,
+    };
+    let Some(file) = bytes.and_then(|bytes| decode::<HashesFile>(&bytes).ok()) else {
+        return Ok(());
+    };
+    let HashesFile { prefix_len, hashes, is_accepted, is_index_verified } = file;
+    let hashes =
+        BlockHashes::from_bytes(BlockLayout::new(prefix_len, segments.segment_len), hashes);
+    let installed = hashes.map(|hashes| InstalledHashes { hashes, is_accepted, is_index_verified });
+    segments.set_installed_hashes(installed);
+    Ok(())
+}
