@@ -115,7 +115,7 @@ impl Raft {
                 || (is_mutant!(CountsUnconfirmedAcknowledgement) && self.has_majority(mark))
         };
         if let Some(mark) = self.list_uncommitted_marks().filter(has_quorum).max() {
-            self.commit_count = mark.position.index + 1;
+            self.raise_commit_count(mark.position.index + 1);
         }
     }
 

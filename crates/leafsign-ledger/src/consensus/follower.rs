@@ -32,7 +32,7 @@ impl Raft {
                 || (is_mutant!(CommitsByIndex) && mark.position.index < self.log.get_next_index())
         };
         if let Some(mark) = commit.filter(is_logged) {
-            self.commit_count = self.commit_count.max(mark.position.index + 1);
+            self.raise_commit_count(mark.position.index + 1);
         }
         self.report_progress();
     }
@@ -91,7 +91,7 @@ impl Raft {
                 self.append_entry(entry);
             }
             if self.replacement.is_empty() {
-                self.commit_count = self.commit_count.max(commit_count);
+                self.raise_commit_count(commit_count);
             }
         }
         Some(())

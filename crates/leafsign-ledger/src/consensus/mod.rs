@@ -358,6 +358,11 @@ impl Raft {
 
     /// Records that the entries up to `mark` are durable.
     pub fn handle_sync(&mut self, log_generation: u64, mark: Mark) {
+        assert!(
+            log_generation != self.log_generation || self.log.contains(&mark) != Some(false),
+            "the synced entry {} is not in the log",
+            mark.position
+        );
         let is_current = log_generation == self.log_generation
             || (is_mutant!(AcceptsStaleSync) && mark.position.index < self.log.get_next_index());
         if is_current && mark.position.index >= self.durable_count {
@@ -410,6 +415,14 @@ impl Raft {
     pub fn handle_head_write(&mut self, now: Duration, head: StoredHead) {
         let earlier = self.head.replace(head).expect("only an adopted head is written");
         assert_eq!(head.id, self.id, "a write changed the head's ID");
+        let [earlier_position, position] = [earlier, head].map(|it| Some(it.mark?.position));
+        assert!(head.vote >= earlier.vote, "vote {:?} is below {:?}", head.vote, earlier.vote);
+        assert!(position >= earlier_position, "mark {position:?} is below {earlier_position:?}");
+        assert!(
+            position.is_none_or(|position| position.ballot() <= head.vote),
+            "the ballot of mark {position:?} exceeds vote {:?}",
+            head.vote
+        );
         self.incarnation.record_head(*head);
         if head.mark != earlier.mark {
             self.announce_mark(head.vote, head.mark);
@@ -462,7 +475,7 @@ impl Raft {
         let next_index = mark.map_or(0, |mark| mark.position.index + 1);
         self.election = Election::new(self.id, now);
         if mark.is_some_and(|mark| self.log.contains(&mark) == Some(true)) {
-            self.commit_count = self.commit_count.max(next_index);
+            self.raise_commit_count(next_index);
             return;
         }
         self.log = Log::new(mark, members);
@@ -494,7 +507,12 @@ impl Raft {
     }
 
     fn append_entry(&mut self, entry: Entry) {
-        assert!(entry.mark.position.ballot() <= self.vote, "an entry's ballot exceeds the vote");
+        let (ballot, last_ballot) = (entry.mark.position.ballot(), self.log.get_last_ballot());
+        assert!(
+            (last_ballot..=self.vote).contains(&ballot),
+            "entry ballot {ballot:?} is not between the log's {last_ballot:?} and vote {:?}",
+            self.vote
+        );
         self.log.append(entry.clone());
         self.outputs.push(Output::Append { entry, log_generation: self.log_generation });
     }
@@ -510,6 +528,13 @@ impl Raft {
         (self.acknowledgements, self.mark_limit) = Default::default();
         let log_generation = self.log_generation;
         self.outputs.push(Output::Replace { next_index, entries, log_generation });
+    }
+
+    /// Records that at least the first `count` entries are committed.
+    fn raise_commit_count(&mut self, count: u64) {
+        let next_index = self.log.get_next_index();
+        assert!(count <= next_index, "commit count {count} exceeds the log's {next_index} entries");
+        self.commit_count = self.commit_count.max(count);
     }
 
     /// Follows `ballot` from now on, which is at least the vote.

@@ -69,6 +69,12 @@ impl Raft {
         members: Option<Members>,
         payload: &[u8],
     ) {
+        let (vote, last) = (self.vote, self.log.get_last().map(|mark| mark.position));
+        assert_eq!(vote.leader, self.id, "the vote is for another replica");
+        assert!(
+            last.is_none_or(|last| last.ballot() < vote),
+            "ballot {vote:?} already has the entry at {last:?}"
+        );
         let first_index = self.log.get_next_index();
         let target_delay = QUEUEING_TIMEOUT_COUNT * self.config.election_timeout;
         let create_follower = |slot| {
@@ -129,7 +135,7 @@ impl Raft {
         let sequence = replication.heartbeat_count;
         replication.followers.values_mut().for_each(|follower| follower.heard_at += stall);
         // A leader that can send but not receive must resign, or nobody replaces it.
-        let is_heard = |id: ReplicaId| {
+        let has_recent_contact = |id: ReplicaId| {
             replication.followers.get(&id.slot).is_none_or(|follower| {
                 // A process has a provisional ID until it adopts its head.
                 (!follower.has_head || follower.id == Some(id))
@@ -140,7 +146,7 @@ impl Raft {
         let is_removed = !self.log.get_members().is_voter(self.id)
             && self.log.is_membership_committed(self.commit_count);
         let lacks_quorum = now >= replication.earliest_resignation_at
-            && !self.log.get_members().has_quorum(is_heard);
+            && !self.log.get_members().has_quorum(has_recent_contact);
         if is_removed || lacks_quorum {
             return self.resign(now);
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leafsign_ledger::consensus::Message;
+use leafsign_ledger::consensus::{Confirmation, Message};
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 use leafsign_protocol::operator::RestoreRequest;
 use leafsign_protocol::{Ballot, Term};
@@ -127,7 +127,7 @@ fn count_commits_after_later_acknowledgements() -> u64 {
         raft.handle_message(
             Duration::ZERO,
             *id,
-            Message::Acknowledge { ballot, durable, confirmation: Default::default() },
+            Message::Acknowledge { ballot, durable, confirmation: Confirmation::Confirmed },
         );
     }
     raft.get_commit_count()

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leafsign_ledger::consensus::{Entry, Message};
+use leafsign_ledger::consensus::{Confirmation, Entry, Message};
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::operator::{OperatorRequest, RestoreRequest};
 use leafsign_protocol::{Ballot, Slot, Term, TokenHash};
@@ -358,7 +358,7 @@ fn commits_after_acknowledgements_of_a_longer_log_with_a_higher_ballot() {
             raft.handle_message(
                 Duration::ZERO,
                 *id,
-                Message::Acknowledge { ballot, durable, confirmation: Default::default() },
+                Message::Acknowledge { ballot, durable, confirmation: Confirmation::Confirmed },
             );
         }
         assert_eq!(raft.get_commit_count(), expected_commit_count);

@@ -2,7 +2,7 @@ use leafsign_protocol::{Mark, Slot};
 
 use super::group::{Frame, Group};
 use crate::consensus::election::get_next_ballot;
-use crate::consensus::{Entry, Message, Output};
+use crate::consensus::{Confirmation, Entry, Message, Output};
 
 const ALL: [usize; 3] = [0, 1, 2];
 
@@ -101,8 +101,11 @@ pub fn counts_no_entry_of_an_earlier_ballot() {
     ALL.into_iter().for_each(|index| group.flush_log(index));
     let ballot = get_next_ballot(mark.position.ballot(), group.heads[1].id);
     for from in [group.heads[0].id, group.heads[1].id] {
-        let message =
-            Message::Acknowledge { ballot, durable: Some(mark), confirmation: Default::default() };
+        let message = Message::Acknowledge {
+            ballot,
+            durable: Some(mark),
+            confirmation: Confirmation::Confirmed,
+        };
         group.deliver_frame(2, Frame { from, to: Slot(2), message });
     }
     assert!(!group.is_committed(mark));

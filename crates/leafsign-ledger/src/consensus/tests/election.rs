@@ -1,4 +1,4 @@
-use leafsign_protocol::{Ballot, Epoch, Slot, Term};
+use leafsign_protocol::{Ballot, Epoch, ReplicaId, Slot, Term};
 
 use super::group::{Disk, Frame, Group, PERMITTED};
 use crate::consensus::election::get_next_ballot;
@@ -126,7 +126,8 @@ fn replica_on_an_old_disk_passes_no_vote_on() {
     group.run_until_idle(&ALL);
     group.restart_process(2, old_disk);
     let ballot = get_next_ballot(ballot, group.heads[2].id);
-    let message = Message::Vote { ballot, last: mark, mark, incarnation: None };
+    let incarnation = Some(group.get_raft(1).get_incarnation());
+    let message = Message::Vote { ballot, last: mark, mark, incarnation };
     group.deliver_frame(2, Frame { from, to: Slot(2), message });
     assert!(!group.write_head(2) && group.frames.is_empty());
 }
@@ -185,8 +186,8 @@ fn keeps_leading_beside_a_head_that_a_later_epoch_has_claimed() {
     let term = Term { epoch: Epoch { number: 1, nonce: 0 }, number: 0 };
     group.heads[2].vote = Ballot { term, leader: from };
     group.read_head(2);
-    let vote =
-        Message::Vote { ballot: group.heads[2].vote, last: None, mark: None, incarnation: None };
+    let incarnation = Some(group.get_raft(2).get_incarnation());
+    let vote = Message::Vote { ballot: group.heads[2].vote, last: None, mark: None, incarnation };
     group.frames.extend([0, 1].map(|slot| Frame { from, to: Slot(slot), message: vote.clone() }));
     let mark = group.propose(0, b"entry");
     group.run_until_idle(&ALL);
@@ -220,8 +221,9 @@ fn ignores_a_vote_below_the_ballot_that_earlier_votes_have_won() {
     let second = get_next_ballot(first, ids[1]);
     let last = group.get_raft(1).get_log().get_last();
     let ahead = Some(group.propose(0, b"unsent"));
-    let create_vote = |from, ballot, last| {
-        let (mark, incarnation) = Default::default();
+    let incarnations = ALL.map(|index| group.get_raft(index).get_incarnation());
+    let create_vote = |from: ReplicaId, ballot, last| {
+        let (mark, incarnation) = (None, Some(incarnations[usize::from(from.slot.0)]));
         Frame { from, to: Slot(1), message: Message::Vote { ballot, last, mark, incarnation } }
     };
     let forbidden = Permissions { may_campaign: false, ..PERMITTED };
