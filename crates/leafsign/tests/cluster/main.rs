@@ -12,6 +12,7 @@ mod backups;
 mod backups_uploads;
 mod bench;
 mod bounds;
+mod caliptra;
 mod cases;
 mod commands;
 mod commands_admin;
