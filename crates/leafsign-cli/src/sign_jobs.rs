@@ -1,5 +1,6 @@
 //! Signs many files in bounded memory: small files and digests in batches, large files streamed.
 
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -14,6 +15,7 @@ use leafsign_client::{BatchRequest, Client, Error, FileVersion, Message, Message
 use leafsign_formats::convert_signature_to_lms;
 use leafsign_lms::{HssPublicKey, HssSignature};
 use leafsign_protocol::{Attributes, ErrorCode, KeyLeafIndex};
+use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 use crate::UsageError;
@@ -104,13 +106,13 @@ impl From<anyhow::Error> for FileError {
 }
 
 struct FileSigner<'a> {
-    client: &'a Client,
     options: &'a SignOptions,
     progress_bar: ProgressBar,
     /// Set once a timeout shows that the remaining groups would each wait as long.
     outage: OnceLock<FileError>,
     signature_count: AtomicUsize,
-    /// `signature_count` at the end of the latest unanswered call.
+    /// `signature_count` at the end of the latest unanswered call, or when a stalled one stopped
+    /// counting in the upload window.
     signature_count_at_timeout: AtomicUsize,
 }
 
@@ -162,7 +164,6 @@ async fn try_each_file(
         ProgressBar::new(jobs.iter().map(|job| job.len.unwrap_or(0) + FILE_PROGRESS_LEN).sum());
     let progress_bar = progress_bar.with_style(style).with_finish(ProgressFinish::AndClear);
     let signer = &FileSigner {
-        client,
         options,
         progress_bar,
         outage: OnceLock::new(),
@@ -174,17 +175,39 @@ async fn try_each_file(
     let mut groups = split_into_groups(jobs, options.prehash).into_iter().peekable();
     let (mut running_groups, mut results) = (FuturesUnordered::new(), Vec::new());
     let mut window = UploadWindow::new(MAX_GROUP_BYTE_COUNT);
+    // Both by the index of a group's first job.
+    let (mut counted_bytes, mut stalled_groups) = (HashMap::new(), BTreeSet::new());
+    let (stall_sender, mut stall_receiver) = mpsc::unbounded_channel();
     loop {
+        stalled_groups.retain(|index| counted_bytes.contains_key(index));
+        if let Some(index) = stalled_groups.first()
+            && groups.peek().is_some()
+            && window.try_exclude(counted_bytes[index])
+        {
+            counted_bytes.remove(index);
+            signer.record_timeout();
+        }
         while running_groups.len() < CONCURRENT_GROUP_COUNT
             && let Some(range) =
                 groups.next_if(|range| window.try_start(Instant::now(), count_upload_bytes(range)))
         {
-            running_groups.push(async { (signer.sign_group(&jobs[range.clone()]).await, range) });
+            let (index, stall_sender) = (range.start, stall_sender.clone());
+            counted_bytes.insert(index, count_upload_bytes(&range));
+            let client = client.with_stall_handler(move || _ = stall_sender.send(index));
+            running_groups
+                .push(async move { (index, signer.sign_group(&client, &jobs[range]).await) });
         }
-        let Some((group_results, range)) = running_groups.next().await else { break };
-        let is_signed = group_results.iter().any(Result::is_ok);
-        window.finish(Instant::now(), count_upload_bytes(&range), is_signed);
-        results.push((range.start, group_results));
+        tokio::select! {
+            finished_group = running_groups.next() => {
+                let Some((index, group_results)) = finished_group else { break };
+                let is_signed = group_results.iter().any(Result::is_ok);
+                window.finish(Instant::now(), counted_bytes.remove(&index).unwrap_or(0), is_signed);
+                results.push((index, group_results));
+            }
+            Some(index) = stall_receiver.recv() => {
+                stalled_groups.insert(index);
+            }
+        }
     }
     results.sort_by_key(|(start_index, _)| *start_index);
     (results.into_iter().flat_map(|(_, results)| results).collect(), signer.outage.get().cloned())
@@ -220,20 +243,24 @@ fn split_into_groups(jobs: &[FileJob], prehash: Option<Prehash>) -> Vec<Range<us
 }
 
 impl FileSigner<'_> {
-    async fn sign_group(&self, jobs: &[FileJob]) -> Vec<FileResult> {
+    async fn sign_group(&self, client: &Client, jobs: &[FileJob]) -> Vec<FileResult> {
         let baseline_count = self.signature_count_at_timeout.load(Ordering::Relaxed);
         let results = match (self.outage.get(), jobs) {
             (Some(error), _) => vec![Err(error.clone()); jobs.len()],
             (None, [job]) => {
-                vec![self.sign_single_file(job).await.map_err(|error| self.record_error(error))]
+                vec![
+                    self.sign_single_file(client, job)
+                        .await
+                        .map_err(|error| self.record_error(error)),
+                ]
             }
-            (None, _) => self.sign_small_files(jobs).await,
+            (None, _) => self.sign_small_files(client, jobs).await,
         };
         self.detect_outage(baseline_count, &results);
         let (format, outputs) = (self.options.format, jobs.to_vec());
         // The client has verified each signature, so it has the public key.
         let public_key = match results.iter().any(Result::is_ok) {
-            true => self.client.get_public_key(&self.options.key).await.unwrap_or_default(),
+            true => client.get_public_key(&self.options.key).await.unwrap_or_default(),
             false => Bytes::new(),
         };
         let write_outputs = move || {
@@ -256,17 +283,22 @@ impl FileSigner<'_> {
         let total_count = self.signature_count.fetch_add(new_count, Ordering::Relaxed) + new_count;
         let mut errors = results.iter().filter_map(|result| result.as_ref().err());
         if let Some(error) = errors.find(|error| error.is_unanswered) {
-            self.signature_count_at_timeout.store(total_count, Ordering::Relaxed);
+            self.record_timeout();
             if total_count == baseline_count {
                 self.outage.get_or_init(|| error.clone());
             }
         }
     }
 
-    async fn sign_single_file(&self, job: &FileJob) -> anyhow::Result<Signature> {
+    fn record_timeout(&self) {
+        let signature_count = self.signature_count.load(Ordering::Relaxed);
+        self.signature_count_at_timeout.store(signature_count, Ordering::Relaxed);
+    }
+
+    async fn sign_single_file(&self, client: &Client, job: &FileJob) -> anyhow::Result<Signature> {
         let SignOptions { key, request_id, prehash, .. } = self.options;
         let (client, input) =
-            (self.client.with_annotations(job.annotations.clone())?, job.input.clone());
+            (client.with_annotations(job.annotations.clone())?, job.input.clone());
         if let (Some(prehash), None) = (*prehash, job.len)
             && !self.options.is_prehash_implied
         {
@@ -285,7 +317,7 @@ impl FileSigner<'_> {
         self.show_read_progress(&file, sign).await
     }
 
-    async fn sign_small_files(&self, jobs: &[FileJob]) -> Vec<SignResult> {
+    async fn sign_small_files(&self, client: &Client, jobs: &[FileJob]) -> Vec<SignResult> {
         let (prehash, inputs) =
             (self.options.prehash, jobs.iter().map(|job| job.input.clone()).collect::<Vec<_>>());
         let read_inputs =
@@ -298,8 +330,7 @@ impl FileSigner<'_> {
         let requests: Vec<_> = messages.iter().flatten().map(create_request).collect();
         let readable_jobs = jobs.iter().zip(&messages).filter(|(_, message)| message.is_ok());
         let annotations: Vec<_> = readable_jobs.map(|(job, _)| job.annotations.clone()).collect();
-        let reply =
-            self.client.sign_annotated_batch(&self.options.key, &requests, &annotations).await;
+        let reply = client.sign_annotated_batch(&self.options.key, &requests, &annotations).await;
         let mut signatures =
             reply.unwrap_or_else(|error| vec![Err(error); requests.len()]).into_iter();
         let results = messages

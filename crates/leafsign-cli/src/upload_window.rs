@@ -10,16 +10,25 @@ const PERIOD: Duration = Duration::from_secs(1);
 ///
 /// Further uploads would finish no sooner. They would slow each other below the signer's minimum
 /// rate, and wait for each other's space in its spool.
+///
+/// An upload that stalls at a frozen signer leaves the link idle, so it stops counting. Each successful
+/// upload allows that once: during an outage, no further file starts.
 pub struct UploadWindow {
     min_byte_count: u64,
     in_flight_byte_count: u64,
+    has_success_since_stall: bool,
     /// The end and the byte count of each recent upload, oldest first.
     finished_uploads: VecDeque<(Instant, u64)>,
 }
 
 impl UploadWindow {
     pub fn new(min_byte_count: u64) -> Self {
-        Self { min_byte_count, in_flight_byte_count: 0, finished_uploads: VecDeque::new() }
+        Self {
+            min_byte_count,
+            in_flight_byte_count: 0,
+            has_success_since_stall: false,
+            finished_uploads: VecDeque::new(),
+        }
     }
 
     /// Returns whether an upload of `byte_count` bytes may start, and counts it if so.
@@ -36,9 +45,19 @@ impl UploadWindow {
         is_admitted
     }
 
+    /// Returns whether a stalled upload stops counting. It then finishes with a `byte_count` of 0.
+    pub fn try_exclude(&mut self, byte_count: u64) -> bool {
+        let is_excluded = std::mem::take(&mut self.has_success_since_stall);
+        if is_excluded {
+            self.in_flight_byte_count -= byte_count;
+        }
+        is_excluded
+    }
+
     pub fn finish(&mut self, now: Instant, byte_count: u64, is_successful: bool) {
         self.in_flight_byte_count -= byte_count;
         if is_successful {
+            self.has_success_since_stall = true;
             self.finished_uploads.push_back((now, byte_count));
         }
     }

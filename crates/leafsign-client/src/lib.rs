@@ -67,6 +67,7 @@ pub struct Client {
     avoided_endpoint: Option<usize>,
     annotations: Attributes,
     expects_hss_key: bool,
+    stall_handler: Option<Arc<dyn Fn() + Send + Sync>>,
 }
 
 impl Client {
@@ -84,6 +85,7 @@ impl Client {
             avoided_endpoint: None,
             annotations: Attributes::default(),
             expects_hss_key: false,
+            stall_handler: None,
         })
     }
 
@@ -117,6 +119,12 @@ impl Client {
             avoided_endpoint: (self.pool.get_endpoint_count() > 1).then_some(index),
             ..self.clone()
         }
+    }
+
+    /// Returns a client that calls `handler` whenever one of its calls starts another attempt because
+    /// the earlier ones make no progress.
+    pub fn with_stall_handler(&self, handler: impl Fn() + Send + Sync + 'static) -> Self {
+        Self { stall_handler: Some(Arc::new(handler)), ..self.clone() }
     }
 
     /// Connects to every endpoint ahead of a load, and returns how many of them are ready.

@@ -109,6 +109,11 @@ impl Client {
                     Step::Send { endpoint_index } => {
                         drop(policy);
                         pool.start_monitor();
+                        if let Some(handle_stall) = &self.stall_handler
+                            && !replies.is_empty()
+                        {
+                            handle_stall();
+                        }
                         let attempt_index = call.add_attempt(endpoint_index);
                         let progress = call.progresses[attempt_index].clone();
                         let connection = &pool.endpoints[endpoint_index].connection;

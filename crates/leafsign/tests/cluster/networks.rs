@@ -188,15 +188,14 @@ fn signs_every_file_after_one_call_times_out_behind_a_balancer() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a stalled upload blocked the next file")]
-fn known_issue_uploads_the_next_file_beside_a_stalled_upload() {
+fn uploads_the_next_file_beside_a_stalled_upload() {
     let fixture = Fixture::start("h5w4/h5w4");
     let (_balancer, command) = start_stalling_balancer(&fixture, "1");
     fixture.run_shell(&format!("{command}; grep 'stall 1' log"));
     // File 2 ends the stall, so file 1 needs a second pass only if file 2 waited for its timeout.
     let log = String::from_utf8(fixture.read_file("log")).unwrap();
     let last_upload = log.lines().rfind(|line| !line.starts_with("GET")).unwrap();
-    assert!(last_upload != "stall 1", "known issue: a stalled upload blocked the next file");
+    assert!(last_upload != "stall 1", "a stalled upload blocked the next file");
 }
 
 #[test]
@@ -206,6 +205,9 @@ fn sends_no_more_files_after_two_consecutive_timeouts() {
     fixture.assert_failure(&command, 1, "4 of 5 files are unsigned");
     let log = String::from_utf8(fixture.read_file("log")).unwrap();
     let mut stalls: Vec<_> = log.lines().filter(|line| line.starts_with("stall")).collect();
+    // The attempts of the two files overlap. A second pass would end with file 1.
+    assert_eq!(stalls.last(), Some(&"stall 2"));
+    stalls.sort_unstable();
     stalls.dedup();
     assert_eq!(stalls, ["stall 1", "stall 2"]);
 }
