@@ -16,18 +16,10 @@ pub enum Mutant {
     ForgetsOperations,
     /// I11: the leader accepts a copy that was sent before another copy was refused.
     AcceptsSupersededCopy,
-    /// A restore ignores the lines of the earlier receipt.
-    IgnoresReceipt,
     /// R1: a signer uses a binding without raising its mark.
     BindsBeforeRaisingMark,
     /// R3: restarted replicas elect a leader in the next term, which a lost history may have had.
     RepeatsTerm,
-    /// R3: a cold start adds no range to the lineage, as in release 0.3.0.
-    OmitsColdStartRange,
-    /// Each write removes the record's lineage or the head's jumps, as release 0.3.0 does.
-    RemovesLineageAndJumps,
-    /// R4: a receipt drops the keys that the restored backup lacks.
-    DropsAbsentKeysFromReceipt,
     /// P3: a wrong stored leaf takes its whole subtree with it.
     SkipsNeighborsOfFaultyLeaf,
     /// Acknowledgements of a later term count toward entries of an earlier one.
@@ -86,13 +78,9 @@ pub enum Mutant {
     IgnoresSurvivors,
     /// S9: a move does not retire the old stores.
     SkipsRetirement,
-    /// The retirement of a store does not claim its heads.
-    KeepsRetiredHeads,
-    /// A move or a cold start removes its own stores from the unretired ones before their heads are claimed.
-    DropsEnteredStores,
     /// The copy of an answered move or refill takes effect (S9).
     RepeatsStoreCommand,
-    /// A restore trusts a majority of records, although another one has a later generation (S9).
+    /// A restore trusts a majority of records, although another one is of a later set (S9).
     IgnoresLaterGeneration,
     /// A write counts on a response that names other bytes (H1, S1).
     AcceptsAnyWriteResponse,

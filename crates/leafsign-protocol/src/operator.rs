@@ -10,8 +10,6 @@ use crate::links::LinkStatus;
 use crate::signer::Readiness;
 use crate::{Appended, Epoch, LogPosition, Mark, ReplicaId, Slot, TokenHash};
 
-/// Version of the [`Receipt`] format.
-pub const RECEIPT_VERSION: u32 = 1;
 /// Most bytes in the reply to a [`ChunkRequest`]: 13 ms of a link of 5 MB/s.
 pub const MAX_CHUNK_LEN: usize = 64 << 10;
 
@@ -33,42 +31,73 @@ pub enum OperatorRequest {
     /// Answered with `Status`.
     GetStatus,
     /// Starts the first epoch if every replica answers and is empty; answered with `Done`.
-    Bootstrap { admin_token_hash: TokenHash },
+    Bootstrap {
+        admin_token_hash: TokenHash,
+    },
     /// Answered with `RecoveryPlan` once the ledger serves. The fields matter only to the disks of
     /// an earlier release, and mean what they do in a [`RestoreRequest`].
-    RecoverNothingLost { take_over: bool, accepted_key_losses: Appended<Vec<String>> },
-    /// Changes nothing; answered with `RecoveryPlan`.
-    PlanRestore(RestoreRequest),
-    /// Claims the stores and fixes the skip; answered with `RecoveryPlan`. The operator saves the
-    /// receipt durably, and only then sends `CommitRestore` to the same replica.
-    PrepareRestore(RestoreRequest),
+    RecoverNothingLost {
+        take_over: bool,
+        accepted_key_losses: Appended<Vec<String>>,
+    },
+    /// A restore of release 0.4.0's command, like the next variant. It is refused, whatever follows.
+    PlanRestoreWithReceipt,
+    PrepareRestoreWithReceipt,
     /// Answered with `Done` once the new epoch is committed.
-    CommitRestore { epoch: Epoch },
-    /// Answered with `Receipt`: the latest restore in this replica's committed history.
+    CommitRestore {
+        epoch: Epoch,
+    },
+    /// Only release 0.4.0's command sends it. It is refused.
     GetReceipt,
     /// Answered with `Checkpoint`, or with `PartialCheckpoint` if the state exceeds one chunk.
     /// `base` is the mark of the checkpoint that the caller holds.
-    GetCheckpoint { base: Option<Mark> },
+    GetCheckpoint {
+        base: Option<Mark>,
+    },
     /// Answered with `Archive`: verified records from `offset`, at least one, none past `end`.
     /// Refused unless the replica's history contains `checkpoint`.
     /// A peer gets unverified records as a `Chunk` if the first may be misplaced.
-    ReadArchive { checkpoint: Mark, offset: u64, end: u64 },
+    ReadArchive {
+        checkpoint: Mark,
+        offset: u64,
+        end: u64,
+    },
     /// Notes that a backup up to `checkpoint` is durable; answered with `Done`.
-    RecordBackup { checkpoint: Mark, wall_time_ms: u64 },
+    RecordBackup {
+        checkpoint: Mark,
+        wall_time_ms: u64,
+    },
     /// Answered with `Chunk`.
     ReadChunk(ChunkRequest),
-    /// Writes the record to the stores that have none; answered with `Done`. Unless a majority
-    /// still has one, it needs `are_stores_lost`, and then also starts an epoch if the heads are gone.
-    RefillStores { are_stores_lost: bool, old_stores: Appended<OldStores> },
+    /// Writes the record to a minority of stores that have none; answered with `Done`. Only an earlier
+    /// release's command sets `are_stores_lost`, which is refused.
+    RefillStores {
+        are_stores_lost: bool,
+    },
     /// Answered with `Done` once the log holds the move, which the leaders then carry out.
-    MoveStores { urls: Vec<String>, options: Appended<MoveOptions> },
+    MoveStores {
+        urls: Vec<String>,
+        options: Appended<MoveOptions>,
+    },
     /// Answered with `Done` once the stores have accepted the change. Copies with the same
     /// [`operation_id`](crate::operation) get the outcome of the first.
-    ChangeAdminTokens { operation_id: u128, change: AdminTokenChange },
+    ChangeAdminTokens {
+        operation_id: u128,
+        change: AdminTokenChange,
+    },
     /// Answered with `Links` by the node itself, from wire version 4 on.
     GetLinks,
-    /// Answered with `Done` once the log has `url` for an unretired store. From cluster version 4 on.
-    RetireStore { url: String },
+    /// Only release 0.4.0's command sends it. It is refused, whatever follows.
+    RetireStore,
+    /// Changes nothing; answered with `RecoveryPlan`. From wire version 6 on, like the variants below.
+    PlanRestore(RestoreRequest),
+    /// Claims the stores and fixes the skip; answered with `RecoveryPlan`. The operator checks that
+    /// plan, and then sends `CommitRestore` to the same replica.
+    PrepareRestore(RestoreRequest),
+    /// Asserts that a former store is deleted or empty; answered with `Done` once the log has dropped it.
+    DeclareStoreDestroyed {
+        url: String,
+    },
 }
 
 impl OperatorRequest {
@@ -109,7 +138,8 @@ pub enum OperatorReply {
     Done,
     Status(Box<ReplicaStatus>),
     RecoveryPlan(Box<RecoveryPlan>),
-    Receipt(Option<Receipt>),
+    /// Keeps the indexes of the later variants.
+    Reserved3,
     Checkpoint(Checkpoint),
     Archive(Bytes),
     PartialCheckpoint(PartialCheckpoint),
@@ -134,40 +164,21 @@ pub struct RestoreRequest {
     pub stores: StoresAssertion,
     /// Goes ahead although the heads still change.
     pub take_over: bool,
-    /// The receipt of the latest restore. Only a skip by time needs it.
-    pub earlier_receipt: Option<Receipt>,
-    /// Asserts that there is no such receipt.
-    pub no_earlier_restore: bool,
-    /// Asserts that no lost history ran after this Unix time in milliseconds.
-    pub stopped_at_ms: Option<u64>,
-    pub operator_wall_time_ms: u64,
+    /// With [`StoresAssertion::Lost`], the generation to start. The operator asserts that it is new.
+    pub generation: Appended<u8>,
     /// Replaces all admin tokens.
     pub new_admin_token_hash: Option<TokenHash>,
     /// Must have every name of [`RecoveryPlan::list_key_losses`].
     pub accepted_key_losses: Appended<Vec<String>>,
-    /// Asserts that no other history branched off before this Unix time in milliseconds.
-    pub diverged_at_ms: Appended<Option<u64>>,
     /// Must name every replica that takes no part. The entries that only those hold are lost.
     pub abandoned_replicas: Appended<Vec<String>>,
-    pub old_stores: Box<Appended<OldStores>>,
-    /// With [`StoresAssertion::Lost`], the generation to start. The operator asserts that it is new.
-    pub generation: Appended<u8>,
-}
-
-/// What the operator says of the stores that a cold start must retire.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct OldStores {
-    /// Each replaces the logged URL of its store.
-    pub current_urls: Vec<String>,
-    /// Asserts that these stores are deleted or empty, although they deny access.
-    pub abandoned_urls: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct MoveOptions {
     /// By slot, the index of the store for its head. If it is empty, the slots take turns.
     pub head_stores: Vec<usize>,
-    /// Asserts that the current stores are gone, so that they need not be retired.
+    /// Only an earlier release's command sets it. It is refused.
     pub are_stores_lost: bool,
 }
 
@@ -177,13 +188,14 @@ pub enum StoresAssertion {
     #[default]
     Unstated,
     Intact,
-    /// They were emptied, replaced or restored too.
+    /// They were emptied, replaced or restored too, so the restore starts a generation.
     Lost,
 }
 
 /// What a cold start does.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RecoveryPlan {
+    /// It carries the generation.
     pub epoch: Epoch,
     /// The replica whose log is chosen.
     pub chosen_slot: Slot,
@@ -194,15 +206,19 @@ pub struct RecoveryPlan {
     /// Whether the log's last bindings become void, which only data from before heads needs.
     pub voids_bindings: bool,
     pub losses: Vec<KeyLoss>,
-    /// Only a restore has one.
-    pub receipt: Option<Receipt>,
-    /// The keys that the stores or the earlier receipt know and the log lacks.
+    /// Always `None`, like `reserved_time_ms`. Both keep the encoding of release 0.4.0.
+    pub reserved_receipt: Option<()>,
+    /// The keys that the stores know and the log lacks.
     pub missing_keys: Appended<Vec<String>>,
-    /// The start of the skip by time, if that is an epoch's start because the log does not show
-    /// when another history branched off.
-    pub assumed_branch_time_ms: Appended<Option<u64>>,
+    pub reserved_time_ms: Appended<Option<u64>>,
     /// The keys that a restore freezes, because they may share their seed with another key.
     pub frozen_keys: Appended<Vec<String>>,
+    /// The keys that a restore marks as suspect, because two histories may have used one of their leaves.
+    pub suspect_keys: Appended<Vec<String>>,
+    /// The keys that have no leaf after generation 0, because the data is from before their sectors.
+    pub keys_without_sectors: Appended<Vec<String>>,
+    /// Whether entries can be lost.
+    pub is_restore: Appended<bool>,
 }
 
 impl RecoveryPlan {
@@ -220,32 +236,8 @@ pub struct KeyLoss {
     pub name: String,
     pub capacity: u64,
     pub skipped: u64,
+    /// In the generation of the new epoch.
     pub remaining_after: u64,
-}
-
-/// Bounds the leaves that any history can have used since a restore.
-#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Receipt {
-    pub version: u32,
-    /// The epoch of the cluster's bootstrap.
-    pub origin: Epoch,
-    /// The epoch that the restore started.
-    pub epoch: Epoch,
-    pub keys: Vec<ReceiptLine>,
-    /// SHA-256 of the other fields in hexadecimal, which detects an edit or a truncation.
-    pub checksum: String,
-}
-
-/// At time `t`, no leaf at or above `ceiling + max_rate * (t - wall_time_ms) / 1000` is used.
-#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ReceiptLine {
-    /// The HSS public key in hexadecimal, or its ID in the stores if only they know the key.
-    pub public_key: String,
-    pub ceiling: u64,
-    pub max_rate: u64,
-    pub wall_time_ms: u64,
 }
 
 /// The replicated state at `mark`. With the archive's first `archive_len` bytes it is a whole ledger.
@@ -362,7 +354,7 @@ impl ReplicaStatus {
     }
 }
 
-/// A store that the ledger has left, and whose record may still allow a restore.
+/// A store that an earlier release has left, and whose record may still allow a restore.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UnretiredStore {
     pub url: String,

@@ -12,7 +12,6 @@ mod commands;
 mod deployment;
 mod node;
 mod operator;
-mod receipt_file;
 mod secrets;
 
 use leafsign_cli::{GlobalOptions, UsageError, exit, files, input, output, time};

@@ -293,7 +293,7 @@ impl Raft {
         if self.log.get_members().has_quorum(is_granted) {
             let mut ballot = get_next_ballot(election.highest_pre_vote, self.id);
             let Term { epoch, number } = ballot.term;
-            let age_ms = election.campaign_time_ms.unwrap_or(0).saturating_sub(epoch.number);
+            let age_ms = election.campaign_time_ms.unwrap_or(0).saturating_sub(epoch.get_time_ms());
             ballot.term.number = number.max(age_ms);
             election.campaign = Some((ballot, self.log.get_last()));
             self.cast_vote(now, ballot);

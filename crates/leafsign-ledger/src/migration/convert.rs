@@ -9,7 +9,8 @@ use leafsign_protocol::audit::AuditHead;
 use super::version_1::{self, Clock};
 use crate::state::{
     ADMIN_TEAM_ID, AcceptedMark, Header, History, Key, KeyIdentity, KeyPolicy, Leaves, LedgerClock,
-    LedgerState, PROVISIONAL_VERSION, RangeSet, Seal, Sessions, Suspension, Team, Token, Tree,
+    LedgerState, PROVISIONAL_VERSION, RangeSet, Seal, SectorState, Sessions, Suspension, Team,
+    Token, Tree,
 };
 
 /// Replicas with the same last entry get the same state, except for `accepted.wall_time_ms`, which
@@ -107,6 +108,7 @@ fn convert_key(key: version_1::Key, clock: Clock) -> Key {
         )
     });
     Key {
+        sectors: SectorState::Unplaced,
         identity: KeyIdentity {
             id: key.id,
             name: key.name,

@@ -15,17 +15,17 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use leafsign_protocol::admin::GrantQuota;
 use leafsign_protocol::audit::AuditHead;
-use leafsign_protocol::operator::Receipt;
 use leafsign_protocol::{DecodeError, Epoch, KeyId, LogPosition, TeamId, decode, encode};
 use serde::{Deserialize, Serialize};
 
+use super::version_4_recovery::{Lineage, Receipt, RecordedSeals, Timeline, Version4Recovery};
 use crate::consensus::Members;
-use crate::reservations::{Lineage, RecordedSeals, StoreCommandState, StorePlacement};
+use crate::reservations::{StoreCommandState, StorePlacement};
 use crate::state::{
     AcceptedMark, CeilingId, HashedMap, Header, History, Key, KeyIdentity, KeyIndex, KeyPolicy,
     Leaves, LedgerClock, LedgerState, LoggedRevocations, LoginRules, Operations, RangeQueue,
-    RangeSet, RecoveryState, Seal, Sessions, StoreState, TeamRates, Teams, Timeline, TokenBucket,
-    Tokens, Tree, TreeBlocks,
+    RangeSet, RecoveryState, Seal, SectorState, Sessions, StoreState, TeamRates, Teams,
+    TokenBucket, Tokens, Tree, TreeBlocks,
 };
 
 /// The highest cluster version whose state has one of these layouts.
@@ -162,9 +162,9 @@ pub fn encode_state(state: &LedgerState) -> Bytes {
         tree_blocks: state.tree_blocks.clone(),
     };
     let version_4 = Version4Fields {
-        timeline: state.recovery.timeline.clone(),
-        lineage: state.recovery.lineage.clone(),
-        covered_seals: state.recovery.covered_seals.clone(),
+        timeline: state.recovery.version_4.timeline.clone(),
+        lineage: state.recovery.version_4.lineage.clone(),
+        covered_seals: state.recovery.version_4.covered_seals.clone(),
         operations: state.operations.clone(),
         last_refusal_index: state.last_refusal_index,
         store_commands: state.stores.commands.clone(),
@@ -220,9 +220,12 @@ pub fn decode_state(bytes: &[u8], version: u32) -> Result<LedgerState, DecodeErr
         },
         recovery: RecoveryState {
             covered_position: version_3.covered_position,
-            timeline: version_4.timeline,
-            lineage: version_4.lineage,
-            covered_seals: version_4.covered_seals,
+            version_4: Version4Recovery {
+                timeline: version_4.timeline,
+                lineage: version_4.lineage,
+                covered_seals: version_4.covered_seals,
+            },
+            ..RecoveryState::default()
         },
         receipt: version_2.receipt,
         absent_ceilings: version_2.absent_ceilings,
@@ -306,6 +309,7 @@ impl From<KeyLayout> for Key {
         Self {
             identity: layout.identity,
             leaves: layout.leaves.into(),
+            sectors: SectorState::Unplaced,
             is_frozen: layout.is_frozen,
             policy: layout.policy,
             grant_quotas: layout.grant_quotas,
@@ -345,6 +349,7 @@ impl From<LeavesLayout> for Leaves {
             capacity: layout.capacity,
             spent: layout.spent,
             leased: layout.leased,
+            recovery_leaves: 0,
             skipped_by_restore: layout.skipped_by_restore,
             skipped_by_faulty_tree: layout.skipped_by_faulty_tree,
             skipped_by_refusal: layout.skipped_by_refusal,

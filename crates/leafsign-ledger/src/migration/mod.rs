@@ -4,10 +4,13 @@
 //! that finishes the upgrade chooses the highest of these, and the other replicas copy it (S10).
 
 mod convert;
+pub mod former_stores;
 pub mod layouts;
+pub mod record_formats;
 #[cfg(test)]
 mod tests;
 mod version_1;
+pub mod version_4_recovery;
 
 use std::collections::{BTreeSet, VecDeque};
 

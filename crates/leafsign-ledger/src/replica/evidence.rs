@@ -5,7 +5,6 @@
 
 use leafsign_protocol::Priority;
 
-use super::leader::Suspicion;
 use super::marks::{Marks, Relation};
 use super::messages::{AnsweredMark, DiskReport, PeerMessage};
 use super::{Action, Phase, Replica};
@@ -21,16 +20,14 @@ impl Replica {
             .filter(|report| report.origin.is_none_or(|origin| Some(origin) == header.origin))
             .cloned()
             .collect();
-        let mut answered_marks = self.list_answered_marks(&reports);
-        answered_marks.retain(|AnsweredMark { mark, wall_time_ms }| {
-            Some(mark.epoch()) >= header.origin
-                && !leader.get_state().is_covered(mark.position, *wall_time_ms)
+        let mut marks = Vec::from_iter(self.list_answered_marks(&reports).iter().map(|it| it.mark));
+        marks.retain(|mark| {
+            Some(mark.epoch()) >= header.origin && !leader.get_state().is_covered(mark.position)
         });
         let mut suspicion = None;
-        for answered in answered_marks {
-            if self.marks.classify(self.raft.get_log(), &answered.mark) == Relation::Missing {
-                let seal = Seal::MissingMark(answered.mark);
-                suspicion.get_or_insert(Suspicion { seal, uncovered_answer: Some(answered) });
+        for mark in marks {
+            if self.marks.classify(self.raft.get_log(), &mark) == Relation::Missing {
+                suspicion.get_or_insert(Seal::MissingMark(mark));
             }
         }
         let mut disputing_ids = Vec::new();
@@ -44,11 +41,7 @@ impl Replica {
                         (kept.position.ballot() <= self.raft.get_vote()).then_some(report.id),
                     );
                     // A committed entry may have been answered.
-                    let answered = AnsweredMark { mark: kept, wall_time_ms: 0 };
-                    suspicion.get_or_insert(Suspicion {
-                        seal: Seal::MissingMark(kept),
-                        uncovered_answer: Some(answered),
-                    });
+                    suspicion.get_or_insert(Seal::MissingMark(kept));
                 }
                 // A deposed leader lacks its successor's entries, and must not have them discarded.
                 _ if kept.position.ballot() > self.raft.get_vote() && report.seal.is_none() => {}

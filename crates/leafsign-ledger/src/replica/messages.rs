@@ -110,7 +110,7 @@ pub enum Request {
     RevokeCertificates(Box<RevokedCertificates>),
     /// The origin's archive lacks the root of this tree.
     ReportLostTree(TreeId),
-    /// The leader verifies `url`, so a repeated request is harmless.
+    /// Only release 0.4.0 sends it. It is refused.
     RetireStore {
         url: String,
         certificate: OperatorId,
@@ -118,6 +118,11 @@ pub enum Request {
     ChangeAdminTokens {
         operation_id: u128,
         change: AdminTokenChange,
+        certificate: OperatorId,
+    },
+    /// Only if every replica supports cluster version 5. A repeated request is harmless.
+    DeclareStoreDestroyed {
+        url: String,
         certificate: OperatorId,
     },
 }
@@ -212,9 +217,9 @@ pub struct PeerStatus {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HeadReport {
     pub access: HeadAccess,
-    /// The store in which the sender looks for its head, by the placement of `generation`.
+    /// The store in which the sender looks for its head, by the placement of `set_number`.
     pub store_id: u64,
-    pub generation: u64,
+    pub set_number: u64,
     /// The entry that a log must reach to get the sender's vote.
     pub vote_floor: Option<LogPosition>,
     /// Whether it could raise ceilings as the leader.
@@ -330,6 +335,7 @@ impl Request {
         match self {
             Self::ChangeAdminTokens { certificate, .. }
             | Self::RetireStore { certificate, .. }
+            | Self::DeclareStoreDestroyed { certificate, .. }
             | Self::ChangeStores { certificate, .. } => Some(certificate.clone()),
             _ => None,
         }

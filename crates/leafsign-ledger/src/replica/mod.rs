@@ -28,7 +28,6 @@ mod maintenance;
 mod maintenance_routing;
 mod marks;
 mod messages;
-mod migration;
 mod migration_routing;
 mod operator;
 mod peer_routing;
@@ -348,7 +347,6 @@ impl Replica {
         self.raft.set_peer_jitter(self.peers.get_max_jitter(now));
         self.poll_exports(actions);
         self.decline_expired_requests(now, actions);
-        self.decline_stalled_refills(actions);
         self.record_promotion(actions);
         self.compare_digests(actions);
         self.drop_blocked_entries(actions);

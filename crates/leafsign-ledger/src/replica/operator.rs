@@ -9,7 +9,7 @@ use leafsign_protocol::operator::{
 use leafsign_protocol::signer::Readiness;
 use leafsign_protocol::{Address, Appended, Epoch, Priority, RELEASE, encode};
 
-use super::leader::REVOKED_CERTIFICATE;
+use super::leader::{REMOVED_STORES_LOST, REVOKED_CERTIFICATE, UNFINISHED_UPGRADE};
 use super::marks::Relation;
 use super::messages::{PeerMessage, Request};
 use super::recovery::Recovery;
@@ -88,43 +88,24 @@ impl Replica {
                 return self.describe_status(StatusRecipient::Operator(caller), actions);
             }
             OperatorRequest::GetLinks => false,
-            OperatorRequest::GetReceipt => self.start_read(Read::Receipt(caller), actions),
+            OperatorRequest::GetReceipt
+            | OperatorRequest::PlanRestoreWithReceipt
+            | OperatorRequest::PrepareRestoreWithReceipt
+            | OperatorRequest::RetireStore => {
+                let cause =
+                    format!("this command is of an earlier release; run that of release {RELEASE}");
+                return self.answer_caller(caller, Err(OperatorError::Refused(cause)), actions);
+            }
             OperatorRequest::RecordBackup { checkpoint, wall_time_ms } => {
                 let request =
                     Request::RecordBackup { index: checkpoint.position.index, wall_time_ms };
                 self.marks.classify(self.raft.get_log(), &checkpoint) == Relation::Contained
                     && self.propose_for(caller, request)
             }
-            // Without a majority of the heads nothing commits, so only a new epoch can go on.
-            OperatorRequest::RefillStores { are_stores_lost: true, old_stores }
-                if !self.is_committing() =>
-            {
-                return self.request_recovery(caller, Recovery::Refill(old_stores.0), actions);
-            }
-            OperatorRequest::RefillStores { .. }
+            request @ (OperatorRequest::RefillStores { .. }
             | OperatorRequest::MoveStores { .. }
-            | OperatorRequest::RetireStore { .. }
-                if let Some(cause) = self.find_seal_cause() =>
-            {
-                let error = OperatorError::Refused(format!("the ledger is sealed: {cause}"));
-                return self.answer_caller(caller, Err(error), actions);
-            }
-            OperatorRequest::RefillStores { old_stores: Appended(old_stores), .. }
-                if !(old_stores.current_urls.is_empty()
-                    && old_stores.abandoned_urls.is_empty()) =>
-            {
-                let cause = "--old-store and --abandon-store apply only while the ledger cannot commit. Omit \
-                             them, and pass an old store's current URL to `leafsign cluster retire-store`";
-                let error = OperatorError::Refused(cause.into());
-                return self.answer_caller(caller, Err(error), actions);
-            }
-            OperatorRequest::RetireStore { url } => {
-                self.propose_for(caller, Request::RetireStore { url, certificate })
-            }
-            OperatorRequest::RefillStores { are_stores_lost, .. } => self
-                .propose_for(caller, self.create_store_request(None, are_stores_lost, certificate)),
-            OperatorRequest::MoveStores { urls, options: Appended(options) } => {
-                match self.create_move_request(&urls, &options, certificate) {
+            | OperatorRequest::DeclareStoreDestroyed { .. }) => {
+                match self.create_store_request(request, certificate) {
                     Ok(request) => self.propose_for(caller, request),
                     Err(cause) => {
                         let error = OperatorError::Refused(cause);
@@ -264,26 +245,45 @@ impl Replica {
         );
     }
 
-    fn create_move_request(
-        &self,
-        urls: &[String],
-        options: &MoveOptions,
-        certificate: OperatorId,
-    ) -> Result<Request, String> {
-        let MoveOptions { head_stores, are_stores_lost } = options;
-        StoreLayout::check_stores(urls, head_stores, self.config.replica_count)?;
-        let destination = StoreLayout::new(urls, head_stores, self.config.replica_count);
-        Ok(self.create_store_request(Some(destination), *are_stores_lost, certificate))
-    }
-
+    /// Returns the proposal for a command on the stores, or why it is refused.
     fn create_store_request(
         &self,
-        destination: Option<StoreLayout>,
-        are_stores_lost: bool,
+        request: OperatorRequest,
         certificate: OperatorId,
-    ) -> Request {
+    ) -> Result<Request, String> {
+        let destination = match request {
+            OperatorRequest::RefillStores { are_stores_lost: true }
+            | OperatorRequest::MoveStores {
+                options: Appended(MoveOptions { are_stores_lost: true, .. }),
+                ..
+            } => return Err(REMOVED_STORES_LOST.into()),
+            _ if let Some(cause) = self.find_seal_cause() => {
+                return Err(format!("the ledger is sealed: {cause}"));
+            }
+            OperatorRequest::DeclareStoreDestroyed { url } => {
+                return match self.find_common_version() >= Some(5)
+                    || self.summary.header.has_version_5()
+                {
+                    true => Ok(Request::DeclareStoreDestroyed { url, certificate }),
+                    false => Err("every replica must answer, and run this release".into()),
+                };
+            }
+            _ if self.is_committing() && self.summary.header.cluster_version == 4 => {
+                return Err(UNFINISHED_UPGRADE.into());
+            }
+            OperatorRequest::MoveStores { urls, options: Appended(options) } => {
+                StoreLayout::check_stores(&urls, &options.head_stores, self.config.replica_count)?;
+                Some(StoreLayout::new(&urls, &options.head_stores, self.config.replica_count))
+            }
+            _ => None,
+        };
         let answered_count = self.summary.store_commands.answered_count;
-        Request::ChangeStores { destination, are_stores_lost, answered_count, certificate }
+        Ok(Request::ChangeStores {
+            destination,
+            are_stores_lost: false,
+            answered_count,
+            certificate,
+        })
     }
 
     /// Needs a leader, but not that this replica is ready, so that an operator can repair the stores.

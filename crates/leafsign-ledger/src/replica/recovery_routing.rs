@@ -7,7 +7,7 @@ use leafsign_protocol::operator::{OperatorError, OperatorReply, RecoveryPlan};
 use leafsign_protocol::{Epoch, Slot};
 
 use super::marks::Relation;
-use super::messages::{AnsweredMark, DiskReport, HeadAccess, PeerStatus};
+use super::messages::{DiskReport, HeadAccess, PeerStatus};
 use super::recovery::{
     ColdStart, ColdStartContext, ColdStartEvent, Diagnosis, GroupView, NewEpoch, NodeReport,
     Recovery,
@@ -45,8 +45,8 @@ impl Replica {
             nodes: &nodes,
             heads,
             may_campaign: self.gate.may_campaign(),
-            is_refill_pending: matches!(&self.phase, Phase::Recovering(cold_start)
-                if cold_start.is_refill_pending(self.summary.header.epoch)),
+            has_empty_stores: matches!(&self.phase, Phase::Recovering(cold_start)
+                if cold_start.has_empty_stores()),
             later_stores_loss: self.find_loss_in_later_stores(),
         };
         let unconfirmed = self.find_unconfirmed_quorum(&view, &peer_heads).filter(|_| is_lost);
@@ -199,14 +199,9 @@ impl Replica {
     ) {
         let is_bootstrap = matches!(recovery, Recovery::Bootstrap { .. });
         let result = self.check_coordinator(is_bootstrap).and_then(|()| match &mut self.phase {
-            Phase::Recovering(cold_start) => cold_start.start_attempt(
-                self.now,
-                self.stores.get_objects(),
-                &self.config,
-                &self.summary,
-                caller,
-                recovery,
-            ),
+            Phase::Recovering(cold_start) => {
+                cold_start.start_attempt(self.now, self.stores.get_objects(), caller, recovery)
+            }
             _ => unreachable!("a coordinator is recovering"),
         });
         match result {
@@ -240,15 +235,13 @@ impl Replica {
         let Some(nodes) = self.create_node_report() else { return };
         let statuses = self.peers.list_statuses(self.now.monotonic);
         let peer_heads = statuses.filter_map(PeerStatus::find_owned_head).collect();
-        let Self { phase: Phase::Recovering(cold_start), raft, marks, stores, now, .. } = self
-        else {
+        let Self { phase: Phase::Recovering(cold_start), raft, stores, now, .. } = self else {
             return;
         };
         let (log, objects) = (raft.get_log(), stores.get_objects());
         match cold_start.advance_attempt(ColdStartContext {
             now: *now,
             log,
-            marks,
             objects,
             nodes,
             peer_heads,
@@ -411,37 +404,27 @@ impl Replica {
         let mut reports: Vec<_> = known.chain([self.get_disk_report()]).collect();
         reports.retain(|report| report.origin.is_none_or(|origin| Some(origin) == header.origin));
         let answered = self.list_answered_marks(&reports).into_iter();
-        let mut marks: Vec<_> =
-            answered.map(|answered| (answered.mark, Some(answered.wall_time_ms))).collect();
+        let mut marks = Vec::from_iter(answered.map(|answered| answered.mark));
         for report in &reports {
             let Some(kept) = report.kept else { continue };
             if !self.is_history_replaced(&header, report)? {
-                marks.push((kept, None));
+                marks.push(kept);
             }
         }
-        marks.retain(|(mark, _)| Some(mark.epoch()) >= header.origin);
+        marks.retain(|mark| Some(mark.epoch()) >= header.origin);
         // An epoch in the log's tail has judged the earlier histories already.
         let log_epoch = self.raft.get_log().get_last_ballot().term.epoch;
         let is_superseded =
             |epoch| header.supersedes(epoch) || (log_epoch > header.epoch && epoch < log_epoch);
         let (mut loss, mut lost_marks) = (self.get_seal().map(Loss::from), Vec::new());
         let mut commit_count = self.raft.get_commit_count();
-        for (mark, answer_time_ms) in marks.iter().copied() {
+        for mark in marks.iter().copied() {
             match self.marks.classify(self.raft.get_log(), &mark) {
                 Relation::Pending => return None,
                 Relation::Unknown => {}
                 Relation::Contained => commit_count = commit_count.max(mark.position.index + 1),
                 Relation::Missing => {
-                    // A replica's commit mark has no time, and counts unless a timed one stands for it.
-                    let is_known =
-                        |it: &AnsweredMark| it.mark.position.ballot() == mark.position.ballot();
-                    let is_untimed_answer = header.has_heads()
-                        && !is_superseded(mark.epoch())
-                        && !lost_marks.iter().any(is_known);
-                    let wall_time_ms = answer_time_ms.or(is_untimed_answer.then_some(0));
-                    lost_marks.extend(
-                        wall_time_ms.map(|wall_time_ms| AnsweredMark { mark, wall_time_ms }),
-                    );
+                    lost_marks.push(mark);
                     loss = loss
                         .or((!is_superseded(mark.epoch()))
                             .then_some(Loss::MissingEntry(mark.position)));
@@ -457,7 +440,7 @@ impl Replica {
             signer.has_continuous_uptime
                 || self.summary.sessions.find(signer.evidence.session_id).is_some()
         };
-        let highest_commit = marks.iter().map(|(mark, _)| mark.position).max();
+        let highest_commit = marks.iter().map(|mark| mark.position).max();
         let has_comparable_heads =
             header.has_heads() && highest_commit.is_some_and(|it| it.term.epoch == log_epoch);
         let last = self.raft.get_log().get_last().map(|mark| mark.position);
@@ -472,10 +455,7 @@ impl Replica {
             timing: self.config.timing,
             slot: self.config.slot,
             wall_time_ms: self.now.wall_time_ms,
-            skewed_replicas: self.peers.list_ignored_slots(now, false),
-            delayed_replicas: self.peers.list_ignored_slots(now, true),
             observed,
-            has_signer: !signers.is_empty(),
             has_continuous_uptime: self.gate.has_continuous_uptime()
                 || self.peers.list_statuses(now).any(|status| status.disk.has_continuous_uptime)
                 || signers.iter().any(has_served),
@@ -492,8 +472,7 @@ impl Replica {
     fn set_group_lost(&mut self, is_lost: bool) {
         match &self.phase {
             Phase::Following if is_lost => {
-                let follows_log = self.gate.has_continuous_uptime();
-                let cold_start = ColdStart::new(self.now.monotonic, &self.config, follows_log);
+                let cold_start = ColdStart::new(self.now.monotonic, &self.config);
                 self.enter_phase(Phase::Recovering(Box::new(cold_start)));
             }
             Phase::Recovering(cold_start) if !is_lost && !cold_start.has_attempt() => {

@@ -184,22 +184,6 @@ impl Replica {
         }
     }
 
-    /// Ends a pending `refill-stores --stores-lost` once nothing commits, so that its retry starts a new epoch.
-    pub(super) fn decline_stalled_refills(&mut self, actions: &mut Vec<Action>) {
-        if self.is_committing() {
-            return;
-        }
-        let is_refill = |pending: &PendingProposal| {
-            matches!(
-                pending.request,
-                Request::ChangeStores { destination: None, are_stores_lost: true, .. }
-            )
-        };
-        for proposer in self.proposals.remove_matching(is_refill) {
-            self.decline_proposal(proposer, actions);
-        }
-    }
-
     pub(super) fn decline_submission(
         &self,
         Waiter { connection, sequence }: Waiter,

@@ -6,11 +6,10 @@ use serde::{Deserialize, Serialize};
 use crate::state::{Decision, KeyIndex, LedgerState, Seal};
 
 const NOTHING_LOST: &str = "`leafsign recover --operator-config operator.toml --nothing-lost`";
-const REFILL: &str =
-    "`leafsign cluster refill-stores --operator-config operator.toml --stores-lost`";
 const RESTORED: &str = "`leafsign recover --operator-config operator.toml --restored`";
-const STORES_LOST: &str = "`leafsign recover --operator-config operator.toml --restored --stores-lost \
-    --receipt LATEST_RECEIPT` (before the first restore, use --no-earlier-restore instead of --receipt)";
+pub const STORES_LOST: &str = "`leafsign recover --operator-config operator.toml --restored --stores-lost \
+    --generation N --dry-run`, with an N above every generation that was ever used. That gives up most leaves \
+    of each key";
 
 /// Earlier releases decode it too, so a new variant needs a new cluster version.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize, thiserror::Error)]
@@ -35,21 +34,19 @@ pub enum SealCause {
     )]
     StoresUnavailable,
     #[error(
-        "most reservation stores have lost their heads or their record. Do not restart any node. Check \
-         `reservation_stores`. If the stores were emptied or rolled back, no disk was restored, and no other copy \
-         of this ledger has run since, run {REFILL}, which skips no leaf. If it names a store that a move has \
-         replaced, restart only the replicas, with the current configuration, and run it again. Only if its \
-         refusal says so, run {STORES_LOST}."
+        "most reservation stores have lost their heads or their record. Check `reservation_stores`, and that each \
+         URL reaches the right server. Only if their objects are lost permanently, run {STORES_LOST}."
     )]
     StoresEmpty,
     #[error(
         "the record has moved to other stores. Put their URLs in `reservation_stores`. If those lead back here, a \
-         move was interrupted: name new, empty stores, and pass --stores-lost."
+         move was interrupted: start its replicas on their own disks, so that it finishes. If those are lost, run \
+         {STORES_LOST}."
     )]
     StoresMoved,
     #[error(
-        "the reservation stores were rolled back or refilled since this history, so their ceilings prove nothing. \
-         Make sure that no other copy of this ledger runs, then run {STORES_LOST}."
+        "the reservation stores were rolled back since this history, so their ceilings prove nothing. \
+         Run {STORES_LOST}."
     )]
     StoresRolledBack,
     #[error(
@@ -73,8 +70,7 @@ pub enum SealCause {
     /// Since cluster version 4.
     #[error(
         "most heads lack a committed entry, so at least one reservation store was rolled back. If only one was, run \
-         {NOTHING_LOST}, which skips no leaf. If several were, and no disk was restored, run {REFILL}. Otherwise run \
-         {STORES_LOST}."
+         {NOTHING_LOST}, which skips no leaf. If several were, run {STORES_LOST}."
     )]
     HeadsBehind,
 }
@@ -128,9 +124,9 @@ impl SealCause {
     }
 }
 
-/// Returns the keys that have spent a leaf after `since_ms`.
-pub fn list_suspect_keys(state: &LedgerState, since_ms: u64) -> Vec<KeyIndex> {
-    let keys = state.list_keys().filter(|(_, key)| key.last_spent_at_ms > since_ms);
+/// Returns the keys that have bound a leaf.
+pub fn list_used_keys(state: &LedgerState) -> Vec<KeyIndex> {
+    let keys = state.list_keys().filter(|(_, key)| key.leaves.spent > 0);
     keys.map(|(key_index, _)| key_index).collect()
 }
 

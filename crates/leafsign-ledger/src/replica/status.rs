@@ -242,7 +242,7 @@ impl Replica {
             head: Appended(Some(HeadReport {
                 access: self.stores.get_head_access(),
                 store_id: self.stores.get_head_store_id(),
-                generation: self.stores.get_generation(),
+                set_number: self.stores.get_set_number(),
                 vote_floor: self.raft.get_vote_floor().map(|mark| mark.position),
                 can_write_records: self.stores.can_write_records(),
                 is_electable: self.diagnosis == Some(Diagnosis::Electable),

@@ -66,7 +66,7 @@ impl Replica {
         let is_outlived = self.peers.list_statuses(self.now.monotonic).any(|status| {
             status.is_committing
                 && (header.epoch..epoch).contains(&status.vote.term.epoch)
-                && status.entry_time_ms > epoch.number + margin_ms
+                && status.entry_time_ms > epoch.get_time_ms() + margin_ms
         });
         if is_outlived && head.is_claimed() {
             tracing::warn!(%epoch, "the epoch that claimed this replica's head did not start");
@@ -103,7 +103,7 @@ impl Replica {
             let url = layout.map(|layout| &layout.head_urls[usize::from(status.disk.id.slot.0)]);
             let is_placed = status.head.0.is_some_and(|head| {
                 // A replica that lags will still follow the placements in between.
-                head.generation == self.stores.get_generation()
+                head.set_number == self.stores.get_set_number()
                     && url.is_none_or(|url| compute_store_id(url) == head.store_id)
             });
             // A restart prefers a new head to the old one only if the replica's own log has the promotion.
@@ -119,13 +119,13 @@ impl Replica {
     /// or has applied a later move. The stores that this history names may then be retired and offline.
     fn has_peer_with_later_stores(&self) -> bool {
         let header = &self.summary.header;
-        let generation =
-            self.summary.placement.as_ref().map_or(0, |placement| placement.generation);
+        let set_number =
+            self.summary.placement.as_ref().map_or(0, |placement| placement.set_number);
         !(self.raft.is_leader() || self.is_committing())
             && self.peers.list_statuses(self.now.monotonic).any(|status| {
                 status.disk.origin == header.origin
                     && (status.disk.last.is_some_and(|last| last.term.epoch > header.epoch)
-                        || status.head.0.is_some_and(|head| head.generation > generation))
+                        || status.head.0.is_some_and(|head| head.set_number > set_number))
             })
     }
 

@@ -13,8 +13,8 @@ use crate::ReplicaConfig;
 use crate::consensus::Members;
 use crate::reservations::{
     Content, Head, HeadEvent, HeadMover, HeadProxy, HeadSearch, HeadState, HeadUpdate, HeadWriter,
-    MoveContext, Object, ObjectAddress, ObjectName, Objects, Record, RecordSet, RecordState,
-    SealWrite, StoreLayout, StorePlacement, StoredHead, compute_store_id, resolve_url,
+    MoveContext, Object, ObjectAddress, ObjectName, Objects, Record, RecordFormat, RecordSet,
+    RecordState, SealWrite, StoreLayout, StorePlacement, StoredHead, compute_store_id, resolve_url,
 };
 use crate::timing::{HEAD_READ_INTERVAL, IDLE_ENTRY_INTERVAL, NODE_TIMEOUT, STATUS_INTERVAL};
 
@@ -77,8 +77,8 @@ impl Stores {
         &self.records
     }
 
-    pub fn get_generation(&self) -> u64 {
-        self.placement.as_ref().map_or(0, |placement| placement.generation)
+    pub fn get_set_number(&self) -> u64 {
+        self.placement.as_ref().map_or(0, |placement| placement.set_number)
     }
 
     pub fn get_head_store_id(&self) -> u64 {
@@ -344,7 +344,7 @@ impl Stores {
                 (HeadState::Owned(head), _) if store_id == self.head_store_id => {
                     head.mark.map(|_| head.marked_at_ms)
                 }
-                (_, Some(Content::Record(record))) if record.is_format_1 => {
+                (_, Some(Content::Record(record))) if record.format == RecordFormat::V1 => {
                     record.mark.map(|mark| mark.wall_time_ms)
                 }
                 _ => None,
@@ -425,7 +425,7 @@ impl Stores {
         let store_id = compute_store_id(&destination.url);
         // The placement of a replica that lags, or whose epoch has ended, moves no head.
         let record = self.find_current_record(store_id).filter(|record| {
-            record.generation == placement.generation && record.owner <= self.log_epoch
+            record.set_number == placement.set_number && record.owner <= self.log_epoch
         });
         let Some(origin) = record.map(|record| record.origin) else { return false };
         let may_transfer = has_spare_vote
@@ -444,10 +444,6 @@ impl Stores {
         found.map(|(_, record)| record)
     }
 
-    pub fn list_record_objects(&self) -> impl Iterator<Item = &Object> {
-        self.records.list_objects(&self.objects).map(|(_, object)| object)
-    }
-
     /// Returns where the latest record has this slot's head, or else the configuration.
     fn find_recorded_address(&self) -> ObjectAddress {
         let sets = self.replaced_records.iter().flatten().chain([&self.records]);
@@ -457,7 +453,7 @@ impl Stores {
                 RecordState::Valid(record) | RecordState::Moved(record) => Some(record),
                 _ => None,
             });
-        let latest = records.max_by_key(|record| (record.owner, record.generation));
+        let latest = records.max_by_key(|record| (record.owner, record.set_number));
         match latest.and_then(|record| record.head_urls.get(usize::from(self.slot.0))) {
             Some(url) => ObjectAddress {
                 name: ObjectName::Head(self.slot.0),
@@ -500,7 +496,7 @@ impl Stores {
             store_id,
             object.get_content(),
             self.origin,
-            self.get_generation(),
+            self.get_set_number(),
         )
     }
 

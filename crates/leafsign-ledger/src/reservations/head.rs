@@ -2,11 +2,10 @@
 
 use aws_lc_rs::hmac;
 use bytes::Bytes;
-use leafsign_protocol::{Appended, Ballot, Epoch, Mark, ReplicaId, Term};
+use leafsign_protocol::{Ballot, Epoch, Mark, ReplicaId, Term};
 use serde::{Deserialize, Serialize};
 
 use super::envelope::{FormatError, decode_object, encode_object};
-use super::term_jumps::TermJumps;
 
 /// Heads have versions from 128 on, so that no record decodes as one.
 const FORMAT_VERSION: u8 = 128;
@@ -31,9 +30,6 @@ pub struct Head {
     /// Whether it has the format that release 0.3.0 cannot read (H13). No write clears it.
     #[serde(skip)]
     pub excludes_release_0_3: bool,
-    /// Appended to the object. Release 0.3.0 ignores it, and removes it with its next write.
-    #[serde(skip)]
-    pub term_jumps: TermJumps,
 }
 
 impl Head {
@@ -44,12 +40,11 @@ impl Head {
     }
 
     pub(super) fn encode(&self, key: &hmac::Key) -> Bytes {
-        encode_object(FORMAT_VERSION, self.excludes_release_0_3, &(self, self.term_jumps), key)
+        encode_object(FORMAT_VERSION, self.excludes_release_0_3, self, key)
     }
 
     pub(super) fn decode(bytes: &[u8], key: &hmac::Key) -> Result<Self, FormatError> {
-        let ((head, Appended(term_jumps)), excludes_release_0_3) =
-            decode_object(FORMAT_VERSION, bytes, key)?;
-        Ok(Self { excludes_release_0_3, term_jumps, ..head })
+        let (head, excludes_release_0_3) = decode_object(FORMAT_VERSION, bytes, key)?;
+        Ok(Self { excludes_release_0_3, ..head })
     }
 }

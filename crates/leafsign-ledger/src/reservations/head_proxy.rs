@@ -41,7 +41,7 @@ impl HeadProxy {
         update: HeadUpdate,
     ) {
         let (attempt, sequence) =
-            (apply_update(head, update, wall_time_ms, objects), objects.get_next_sequence());
+            (apply_update(head, update, wall_time_ms), objects.get_next_sequence());
         if find_head(objects, address, 0) == Some(Some(head))
             && objects.write_head(now, address, attempt)
         {

@@ -2,7 +2,7 @@
 
 use aws_lc_rs::hmac;
 use bytes::Bytes;
-use leafsign_protocol::{Appended, Epoch, Slot};
+use leafsign_protocol::{Epoch, Slot};
 use serde::{Deserialize, Serialize};
 
 use super::envelope::{FormatError, decode_object, encode_object};
@@ -29,7 +29,7 @@ pub struct HeadRedirect {
 
 impl HeadRedirect {
     /// Returns the head that may replace `reservation`, if `self` has released one to it.
-    pub(super) fn find_released_head(&self, reservation: &Self) -> Option<Head> {
+    pub fn find_released_head(&self, reservation: &Self) -> Option<Head> {
         self.head.filter(|_| {
             self.nonce == reservation.nonce
                 && reservation.is_reservation_for(self.store_id)
@@ -43,14 +43,12 @@ impl HeadRedirect {
 
     pub(super) fn encode(&self, key: &hmac::Key) -> Bytes {
         let excludes_release_0_3 = self.head.is_some_and(|head| head.excludes_release_0_3);
-        let term_jumps = self.head.unwrap_or_default().term_jumps;
-        encode_object(FORMAT_VERSION, excludes_release_0_3, &(self, term_jumps), key)
+        encode_object(FORMAT_VERSION, excludes_release_0_3, self, key)
     }
 
     pub(super) fn decode(bytes: &[u8], key: &hmac::Key) -> Result<Self, FormatError> {
-        let ((redirect, Appended(term_jumps)), excludes_release_0_3) =
-            decode_object::<(Self, _)>(FORMAT_VERSION, bytes, key)?;
-        let head = redirect.head.map(|head| Head { excludes_release_0_3, term_jumps, ..head });
+        let (redirect, excludes_release_0_3) = decode_object::<Self>(FORMAT_VERSION, bytes, key)?;
+        let head = redirect.head.map(|head| Head { excludes_release_0_3, ..head });
         Ok(Self { head, ..redirect })
     }
 }

@@ -173,8 +173,7 @@ impl HeadWriter {
                 if now < due_at {
                     return Some(due_at);
                 }
-                let update =
-                    update.map(|update| apply_update(known, update, wall_time_ms, objects));
+                let update = update.map(|update| apply_update(known, update, wall_time_ms));
                 self.write_head(now, objects, self.attempt.or(update).expect("a write is due"));
             }
             _ => {}
@@ -242,7 +241,6 @@ pub(super) fn apply_update(
     known: Head,
     HeadUpdate { vote, mark, excludes_release_0_3 }: HeadUpdate,
     wall_time_ms: u64,
-    objects: &Objects,
 ) -> Head {
     assert!(vote >= known.vote, "vote {vote:?} is below the head's {:?}", known.vote);
     let is_moved = mark != known.mark;
@@ -252,15 +250,6 @@ pub(super) fn apply_update(
     );
     let marked_at_ms = if is_moved { wall_time_ms } else { known.marked_at_ms };
     let excludes_release_0_3 = excludes_release_0_3 || known.excludes_release_0_3;
-    let [previous, next] =
-        [known.mark, mark].map(|it| it.map(|it| it.position).unwrap_or_default());
-    let is_recorded = |term| {
-        objects.list_records().any(|it| it.origin == known.origin && it.lineage.has_reached(term))
-    };
-    let term_jumps = match is_mutant!(RemovesLineageAndJumps) {
-        true => Default::default(),
-        false => known.term_jumps.apply_move(previous, next.term, is_recorded),
-    };
     let counter = known.counter + 1;
-    Head { vote, mark, marked_at_ms, counter, excludes_release_0_3, term_jumps, ..known }
+    Head { vote, mark, marked_at_ms, counter, excludes_release_0_3, ..known }
 }

@@ -10,7 +10,7 @@
 //! | [`HeadProxy`] | writes the heads of absent slots |
 //! | [`HeadSearch`], [`HeadMover`] | finds a head through its [`HeadRedirect`]s; transfers it to another store |
 //! | [`RecordSet`], [`RecordWrite`] | classifies the stores' records; brings them up to one value |
-//! | [`Retirement`] | retires the records that a forced move has left behind |
+//! | [`SealWrite`] | adds the proof of a rollback to the records |
 //! | [`StorePlacement`] | which stores a ledger uses, and its move to others |
 
 mod ceiling_id;
@@ -21,30 +21,25 @@ mod head_proxy;
 mod head_redirect;
 mod head_transfer;
 mod head_writer;
-mod lineage;
 mod objects;
 mod placement;
 mod record;
 mod record_set;
 mod record_write;
-mod recorded_seals;
-mod retirement;
-mod seal_write;
+mod seal;
 mod store_id;
-mod term_jumps;
 #[cfg(test)]
 mod tests;
 
 pub use leafsign_store::ObjectName;
 
-pub use self::ceiling_id::CeilingId;
+pub use self::ceiling_id::{CeilingId, SeedId};
 pub use self::head::Head;
 pub use self::head_mover::{HeadMover, MoveContext};
 pub use self::head_proxy::HeadProxy;
 pub use self::head_redirect::HeadRedirect;
 pub use self::head_transfer::{HeadLocation, HeadSearch, LocationState, advance_transfer};
 pub use self::head_writer::{HeadEvent, HeadState, HeadUpdate, HeadWriter, StoredHead};
-pub use self::lineage::{Lineage, SkippedRange};
 pub use self::objects::{
     Content, Object, ObjectAddress, Objects, StoreOperation, StoreRequest, StoreResponse,
     StoreResult,
@@ -52,10 +47,10 @@ pub use self::objects::{
 pub use self::placement::{
     MoveStep, StoreCommandState, StoreLayout, StoreMove, StorePlacement, resolve_url,
 };
-pub use self::record::{Record, RecordedKey, RecordedMark, RecordedTerm};
+pub use self::record::{
+    Record, RecordFormat, RecordedKey, RecordedMark, RecordedSectors, RecordedTerm,
+};
 pub use self::record_set::{RecordSet, RecordState};
 pub use self::record_write::{CreationRule, RecordWrite};
-pub use self::recorded_seals::{Branch, RecordedSeal, RecordedSeals, Seal};
-pub use self::retirement::{Retirement, RetirementContext};
-pub use self::seal_write::SealWrite;
+pub use self::seal::{Seal, SealWrite};
 pub use self::store_id::{compute_store_id, compute_store_ids};

@@ -71,7 +71,6 @@ pub enum StoreResult {
 }
 
 #[derive(Clone, Debug)]
-#[expect(clippy::large_enum_variant, reason = "a replica has one per store object")]
 pub enum Content {
     Missing,
     Head(Head),

@@ -1,14 +1,12 @@
 //! Which stores hold a ledger's record and heads. The log says so; a configuration file only tells
 //! an empty replica and a cold start.
 
-use std::collections::BTreeSet;
-
-use leafsign_protocol::{Epoch, Slot, is_mutant};
+use leafsign_protocol::{Epoch, Slot};
 use leafsign_store::ObjectName;
 use serde::{Deserialize, Serialize};
 
 use super::objects::ObjectAddress;
-use super::record::Record;
+use super::record::{Record, RecordFormat};
 use super::store_id::{compute_store_id, compute_store_ids};
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
@@ -21,8 +19,8 @@ pub struct StoreLayout {
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct StorePlacement {
     pub layout: StoreLayout,
-    /// The [`generation`](super::Record::generation) of the records in `layout`.
-    pub generation: u64,
+    /// The [`set_number`](super::Record::set_number) of the records in `layout`.
+    pub set_number: u64,
     pub pending_move: Option<StoreMove>,
 }
 
@@ -48,68 +46,24 @@ pub enum MoveStep {
 pub struct StoreCommandState {
     /// A command names this count, so a copy of an answered one is refused.
     pub answered_count: u64,
-    /// The stores that a history has left, and whose record does not say so yet. A store can have
-    /// several URLs, since a restored log cannot tell which credentials are current.
-    ///
-    /// A store in use is listed until its heads of earlier epochs are claimed.
+    /// The former stores that an earlier release has left in generation 0, and has not fenced. A store
+    /// can have several URLs. One that is in use is listed until its heads of earlier epochs are claimed.
     pub unretired_urls: Vec<String>,
-}
-
-impl StoreCommandState {
-    /// Adds every store of `placement`. A restore could inherit into an abandoned destination too.
-    pub fn leave_stores(&mut self, placement: &StorePlacement) {
-        let StoreLayout { record_urls, head_urls } = &placement.layout;
-        let abandoned = placement.pending_move.iter().flat_map(|it| &it.destination.record_urls);
-        self.unretired_urls.extend(record_urls.iter().chain(head_urls).chain(abandoned).cloned());
-    }
-
-    /// Adds the stores of `urls`. Each URL replaces that store's earlier one.
-    pub fn replace_urls(&mut self, urls: &[String]) {
-        let store_ids = compute_store_ids(urls);
-        self.unretired_urls.retain(|url| !store_ids.contains(&compute_store_id(url)));
-        self.unretired_urls.extend_from_slice(urls);
-    }
-
-    /// Returns the [`Record::known_urls`] of a write to the stores of `layout`.
-    pub fn list_known_urls(&self, layout: &StoreLayout) -> Vec<String> {
-        [&self.unretired_urls[..], &layout.record_urls].concat()
-    }
-
-    /// Removes duplicates, and keeps only the URL in `layout` for each listed store that it uses.
-    pub fn enter_stores(&mut self, layout: &StoreLayout) {
-        let mut urls = BTreeSet::new();
-        self.unretired_urls.retain_mut(|url| {
-            *url = resolve_url(url, &layout.record_urls).to_owned();
-            let is_dropped = is_mutant!(DropsEnteredStores) && layout.has_record_store(url);
-            !is_dropped && urls.insert(url.clone())
-        });
-    }
 }
 
 impl StorePlacement {
     /// Returns `stored` as a *placeholder*, which belongs to no set, and whose ceilings may be stale.
     /// It sends a restore to these stores, and shows that its own store has held no later record.
     pub fn create_placeholder(&self, stored: &Record, owner: Epoch) -> Record {
-        let mut placeholder = Record {
+        Record {
             owner,
             store_ids: Default::default(),
-            generation: self.generation,
+            set_number: self.set_number,
             successor_urls: Some(self.layout.record_urls.clone()),
             head_urls: self.layout.head_urls.clone(),
-            is_format_1: false,
+            format: stored.format.raise_to(&RecordFormat::V2(Default::default())),
             ..stored.clone()
-        };
-        placeholder.merge_urls(stored, &Default::default());
-        placeholder
-    }
-
-    /// Returns whether the store at `url` may hold a head that `layout` puts in another store.
-    pub fn has_head_outside(&self, layout: &StoreLayout, url: &str) -> bool {
-        let is_same_store = |other: &str| compute_store_id(other) == compute_store_id(url);
-        [&self.layout, self.get_final_layout()]
-            .into_iter()
-            .flat_map(|own| own.head_urls.iter().zip(&layout.head_urls))
-            .any(|(own_url, other_url)| is_same_store(own_url) && !is_same_store(other_url))
+        }
     }
 
     /// Returns the layout in which the heads belong, or `None` while its records are not in use yet.

@@ -1,25 +1,27 @@
 //! The record in a reservation store: a header of fixed length, then the keys.
 //!
 //! Each part ends with an HMAC of everything before, so release 0.2.0, which reads the header alone,
-//! names the version that it does not support. Its format 1 has only ceilings after the header.
+//! names the version that it does not support.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use aws_lc_rs::hmac;
 use bytes::Bytes;
 use compact_str::CompactString;
-use leafsign_protocol::{Appended, Ballot, Epoch, Mark, decode, encode};
+use leafsign_protocol::{Ballot, Epoch, Mark, Sectors, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::ceiling_id::{CeilingId, SeedId};
 use super::envelope::{
     FormatError, TAG_BYTES, append_tag, split_version, start_object, verify_tag,
 };
-use super::lineage::Lineage;
-use super::store_id::compute_store_id;
+use crate::migration::record_formats;
+use crate::migration::version_4_recovery::Format2Fields;
 
 const HEADER_BYTES: usize = 640;
 
+/// The derived encoding is the header, which all formats share.
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct Record {
     /// The epoch of the bootstrap, which identifies the cluster.
@@ -28,58 +30,70 @@ pub struct Record {
     pub store_id: u64,
     /// The stores of which a majority must accept a write. Empty in a placeholder.
     pub store_ids: BTreeSet<u64>,
-    /// No earlier epoch writes the record.
+    /// No earlier epoch writes the record. Its generation is that of the ceilings.
     pub owner: Epoch,
-    /// Written only before the ledger has switched to heads, like `term`.
+    /// Only a ledger without heads has written it, like `term`.
     pub mark: Option<RecordedMark>,
     pub term: Option<RecordedTerm>,
     /// A restore that has claimed the record, and whose leader has not written it yet.
     pub pending_restore: Option<Epoch>,
-    /// The latest restore that did not trust the stores. The ceilings cover only its descendants.
+    /// The latest skip by time of an earlier release. In generation 0, the ceilings cover only its
+    /// descendants.
     pub lost_epoch: Option<Epoch>,
-    /// Whether it has format 1, which lacks the names and the fields after `keys`.
     #[serde(skip)]
-    pub is_format_1: bool,
+    pub format: RecordFormat,
     /// Sorted by ID.
     #[serde(skip)]
     pub keys: Vec<RecordedKey>,
-    /// Rises with each move, and with each cold start that finds no record.
+    /// Rises with each move and each generation. A record with a lower number counts as empty.
     #[serde(skip)]
-    pub generation: u64,
+    pub set_number: u64,
     /// The stores that replace this set, if it is retired.
     #[serde(skip)]
     pub successor_urls: Option<Vec<String>>,
-    /// If `owner` is a cold start that skips nothing and has not led yet: the epoch that it continues.
+    /// If `owner` is a cold start that loses no entry and has not led yet: the epoch that it continues.
     #[serde(skip)]
     pub resumed_epoch: Option<Epoch>,
-    /// By slot, where the search for the voters' heads starts. Empty before the switch to heads.
+    /// By slot, where the search for the voters' heads starts. Empty in format 1.
     #[serde(skip)]
     pub head_urls: Vec<String>,
-    /// Appended like [`RecordedKey::seed_id`].
+    /// The latest mark that proved a rollback of the stores. It is never cleared, and refuses every
+    /// restore in its generation. Read it with [`Self::find_lost_mark`].
     #[serde(skip)]
-    pub lineage: Lineage,
-    /// The values that `pending_restore` has had since a leader last wrote the record. Appended too.
-    #[serde(skip)]
-    pub earlier_pending_restores: Vec<Epoch>,
-    /// The stores that may hold a valid record: this set, and the unretired ones (S9). Appended too.
-    #[serde(skip)]
-    pub known_urls: Vec<String>,
-    /// The latest skip by time in the log of a leader that retired this store. Unlike `lost_epoch`, it
-    /// is never an interrupted restore. Appended too.
-    #[serde(skip)]
-    pub committed_time_skip: Option<Epoch>,
+    pub lost_mark: Option<Mark>,
+}
+
+/// No write lowers a record's format.
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
+pub enum RecordFormat {
+    /// Of release 0.2.0. Only the ceilings follow the header.
+    V1,
+    /// Of cluster versions 3 and 4. It has no sectors.
+    V2(Arc<Format2Fields>),
+    /// No release without sectors reads it, so none can raise a ceiling past one.
+    #[default]
+    V3,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
 pub struct RecordedKey {
     pub id: CeilingId,
-    /// No history leases a leaf at or above it (S1).
+    /// No history of the record's generation leases a leaf at or above it (S1).
     pub ceiling: u64,
     /// Empty if it is unknown.
     pub name: CompactString,
-    /// Appended to the record. Release 0.3.0 ignores it, and removes it with its next write.
-    #[serde(skip)]
     pub seed_id: Option<SeedId>,
+    pub sectors: Option<RecordedSectors>,
+}
+
+/// A key's sectors, and the epoch that wrote them.
+///
+/// Two epochs can place different sectors for a key from before the sectors. Each restore adopts
+/// those of the highest epoch, so the first that a majority of the records holds are final.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct RecordedSectors {
+    pub epoch: Epoch,
+    pub sectors: Sectors,
 }
 
 /// A committed entry, with the ledger's clocks after it.
@@ -97,6 +111,26 @@ pub struct RecordedTerm {
     pub previous: Mark,
 }
 
+impl RecordFormat {
+    /// Returns the format that a ledger at `cluster_version` writes.
+    pub fn from_cluster_version(cluster_version: u32) -> Self {
+        if cluster_version >= 5 { Self::V3 } else { Self::V2(Arc::default()) }
+    }
+
+    /// Returns the higher of both formats, and in a tie `self` with its fields.
+    pub fn raise_to(&self, other: &Self) -> Self {
+        if other.get_number() > self.get_number() { other.clone() } else { self.clone() }
+    }
+
+    fn get_number(&self) -> u8 {
+        match self {
+            Self::V1 => 1,
+            Self::V2(_) => 2,
+            Self::V3 => 3,
+        }
+    }
+}
+
 impl RecordedKey {
     pub fn from_public_key(public_key: &[u8], ceiling: u64) -> Self {
         let seed_id = SeedId::from_public_key(public_key);
@@ -104,7 +138,7 @@ impl RecordedKey {
     }
 
     pub fn from_ceiling(id: CeilingId, ceiling: u64) -> Self {
-        Self { id, ceiling, name: "".into(), seed_id: None }
+        Self { id, ceiling, name: "".into(), seed_id: None, sectors: None }
     }
 
     /// Returns the name by which an operator refers to the key.
@@ -114,51 +148,62 @@ impl RecordedKey {
 }
 
 impl Record {
+    pub fn find_key(&self, id: CeilingId) -> Option<&RecordedKey> {
+        Some(&self.keys[self.keys.binary_search_by_key(&id, |key| key.id).ok()?])
+    }
+
     pub fn find_ceiling(&self, id: CeilingId) -> Option<u64> {
-        let index = self.keys.binary_search_by_key(&id, |key| key.id).ok()?;
-        Some(self.keys[index].ceiling)
+        self.find_key(id).map(|key| key.ceiling)
     }
 
     /// Returns the latest epoch that a history must have reached to rely on this record.
     pub fn get_required_epoch(&self) -> Epoch {
-        match self.is_format_1 {
+        match self.format {
             // Any other cold start of release 0.2.0 signed only after it had written a mark.
-            true => self.pending_restore.unwrap_or_default(),
-            false => self.resumed_epoch.unwrap_or(self.owner),
+            RecordFormat::V1 => self.pending_restore.unwrap_or_default(),
+            _ => self.resumed_epoch.unwrap_or(self.owner),
         }
     }
 
-    /// Returns the restores that have claimed the record since a leader last wrote it.
-    pub fn list_pending_restores(&self) -> impl Iterator<Item = Epoch> {
-        self.earlier_pending_restores.iter().copied().chain(self.pending_restore)
+    /// Returns whether `owner` has only claimed the record, and no leader has written it since.
+    pub fn is_only_claimed(&self) -> bool {
+        self.pending_restore.is_some() || self.resumed_epoch.is_some()
     }
 
-    /// Returns the URL of every store that it names. Release 0.3.0 writes no `known_urls`.
+    /// Returns the URL of every store that it names.
     pub fn list_urls(&self) -> impl Iterator<Item = &String> {
-        self.head_urls.iter().chain(self.successor_urls.iter().flatten()).chain(&self.known_urls)
+        let urls = self.head_urls.iter().chain(self.successor_urls.iter().flatten());
+        urls.chain(self.list_former_urls())
     }
 
-    /// Adds the stores that `replaced` names to `known_urls`, except for `retired_ids`. Every write
-    /// needs this, since `replaced` may be the only object that names a store.
-    ///
-    /// Only the URLs of this record's own set replace earlier ones, since only those are known to work.
-    pub fn merge_urls(&mut self, replaced: &Self, retired_ids: &BTreeSet<u64>) {
-        if self.is_format_1 {
-            return self.known_urls.clear();
+    /// Returns the stores in which release 0.4.0 has left a record that it has not retired, and its own.
+    pub fn list_former_urls(&self) -> &[String] {
+        match &self.format {
+            RecordFormat::V2(fields) => &fields.known_urls,
+            _ => &[],
         }
-        let create_entry = |url: &String| (compute_store_id(url), url.clone());
-        let own_urls = BTreeSet::from_iter(self.list_urls().map(create_entry));
-        let is_replaced =
-            |id| self.store_ids.contains(&id) && own_urls.iter().any(|(own_id, _)| *own_id == id);
-        let mut urls = BTreeSet::from_iter(replaced.list_urls().map(create_entry));
-        urls.retain(|(id, _)| {
-            replaced.origin == self.origin && !retired_ids.contains(id) && !is_replaced(*id)
-        });
-        self.known_urls = urls.union(&own_urls).map(|(_, url)| url.clone()).collect();
     }
 
-    /// Raises each ceiling to at least that in `keys`, keeps all other keys, and returns whether
-    /// that changed the record's bytes.
+    /// Returns the latest mark that proved a rollback of the stores. `time_skip` is the latest skip by
+    /// time in the reader's history, which has ended the earlier seals of format 2.
+    pub fn find_lost_mark(&self, time_skip: Option<Epoch>) -> Option<Mark> {
+        match &self.format {
+            RecordFormat::V2(fields) => fields.find_lost_mark(self.lost_epoch.max(time_skip)),
+            _ => self.lost_mark,
+        }
+    }
+
+    /// Records that `mark` has sealed the history of `epoch`. Format 1 cannot hold that.
+    pub(super) fn add_lost_mark(&mut self, epoch: Epoch, mark: Mark) {
+        match &mut self.format {
+            RecordFormat::V1 => {}
+            RecordFormat::V2(fields) => Arc::make_mut(fields).add_lost_mark(epoch, mark),
+            RecordFormat::V3 => self.lost_mark = self.lost_mark.max(Some(mark)),
+        }
+    }
+
+    /// Raises each ceiling to at least that in `keys`, keeps the sectors of the highest epoch and all
+    /// other keys, and returns whether that changed the record's bytes.
     pub fn merge_keys(&mut self, keys: impl IntoIterator<Item = RecordedKey>) -> bool {
         let (key_count, mut is_changed) = (self.keys.len(), false);
         self.keys.extend(keys);
@@ -171,12 +216,16 @@ impl Record {
             is_changed |= added.ceiling > kept.ceiling;
             kept.ceiling = kept.ceiling.max(added.ceiling);
             if kept.name.is_empty() && !added.name.is_empty() {
-                is_changed |= !self.is_format_1;
+                is_changed |= self.format != RecordFormat::V1;
                 kept.name = std::mem::take(&mut added.name);
             }
             if kept.seed_id.is_none() && added.seed_id.is_some() {
-                is_changed |= !self.is_format_1;
+                is_changed |= self.format != RecordFormat::V1;
                 kept.seed_id = added.seed_id;
+            }
+            if added.sectors.map(|it| it.epoch) > kept.sectors.map(|it| it.epoch) {
+                is_changed |= self.format == RecordFormat::V3;
+                kept.sectors = added.sectors;
             }
             true
         });
@@ -184,23 +233,23 @@ impl Record {
     }
 
     pub(super) fn encode(&self, key: &hmac::Key) -> Bytes {
-        let mut bytes = start_object(if self.is_format_1 { 1 } else { 2 }, &encode(self));
+        let mut bytes = start_object(self.format.get_number(), &encode(self));
         assert!(bytes.len() <= HEADER_BYTES - TAG_BYTES, "a header has {} bytes", bytes.len());
         bytes.resize(HEADER_BYTES - TAG_BYTES, 0);
         append_tag(&mut bytes, key);
-        bytes.extend_from_slice(&match self.is_format_1 {
-            true => encode(&Vec::from_iter(self.keys.iter().map(|key| (key.id, key.ceiling)))),
-            false => {
-                let Self { keys, generation, successor_urls, resumed_epoch, head_urls, .. } = self;
-                let seed_ids = Vec::from_iter(keys.iter().map(|key| key.seed_id));
-                let appended = (
-                    seed_ids,
-                    &self.lineage,
-                    &self.earlier_pending_restores,
-                    &self.known_urls,
-                    self.committed_time_skip,
-                );
-                encode(&(keys, generation, successor_urls, resumed_epoch, head_urls, appended))
+        bytes.extend_from_slice(&match &self.format {
+            RecordFormat::V1 => record_formats::encode_format_1(self),
+            RecordFormat::V2(fields) => record_formats::encode_format_2(self, fields),
+            RecordFormat::V3 => {
+                let Self { keys, set_number, successor_urls, resumed_epoch, head_urls, .. } = self;
+                encode(&(
+                    keys,
+                    set_number,
+                    successor_urls,
+                    resumed_epoch,
+                    head_urls,
+                    self.lost_mark,
+                ))
             }
         });
         append_tag(&mut bytes, key);
@@ -212,34 +261,18 @@ impl Record {
             .split_at_checked(HEADER_BYTES)
             .ok_or(FormatError::Unauthentic)?;
         match split_version(header)? {
-            (1, fields) => {
-                let create_key = |(id, ceiling)| RecordedKey::from_ceiling(id, ceiling);
-                let keys = decode::<Vec<_>>(body)?.into_iter().map(create_key).collect();
-                Ok(Self { is_format_1: true, keys, ..decode(fields)? })
-            }
-            (2, fields) => {
-                let (mut keys, generation, successor_urls, resumed_epoch, head_urls, appended) =
-                    decode::<(
-                        Vec<RecordedKey>,
-                        _,
-                        _,
-                        _,
-                        _,
-                        Appended<(Vec<_>, _, _, _, Appended<_>)>,
-                    )>(body)?;
-                let (seed_ids, lineage, earlier_pending_restores, known_urls, time_skip) =
-                    appended.0;
-                keys.iter_mut().zip(seed_ids).for_each(|(key, seed_id)| key.seed_id = seed_id);
+            (1, fields) => Ok(record_formats::decode_format_1(decode(fields)?, body)?),
+            (2, fields) => Ok(record_formats::decode_format_2(decode(fields)?, body)?),
+            (3, fields) => {
+                let (keys, set_number, successor_urls, resumed_epoch, head_urls, lost_mark) =
+                    decode(body)?;
                 Ok(Self {
                     keys,
-                    generation,
+                    set_number,
                     successor_urls,
                     resumed_epoch,
                     head_urls,
-                    lineage,
-                    earlier_pending_restores,
-                    known_urls,
-                    committed_time_skip: time_skip.0,
+                    lost_mark,
                     ..decode(fields)?
                 })
             }

@@ -77,13 +77,13 @@ impl RecordSet {
     }
 
     /// Classifies `content` for the cluster `origin`, or for any cluster, and for the records of
-    /// at least `generation`.
+    /// at least `set_number`.
     pub fn classify_record<'a>(
         &self,
         store_id: u64,
         content: Option<&'a Content>,
         origin: Option<Epoch>,
-        generation: u64,
+        set_number: u64,
     ) -> RecordState<'a> {
         let record = match content {
             Some(Content::Record(record)) => record,
@@ -94,7 +94,7 @@ impl RecordSet {
             RecordState::Empty
         } else if origin.is_some_and(|origin| origin != record.origin) {
             RecordState::Unusable
-        } else if record.generation < generation {
+        } else if record.set_number < set_number {
             RecordState::Empty
         } else if record.store_ids != self.store_ids || record.successor_urls.is_some() {
             RecordState::Moved(record)

@@ -1,6 +1,5 @@
 //! Brings the record in each store of a set up to one value (S1, S9).
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use leafsign_protocol::is_mutant;
@@ -24,8 +23,6 @@ pub struct RecordWrite {
     value: Record,
     creation_rule: CreationRule,
     min_sequence: u64,
-    /// The stores that the records need not name any longer.
-    retired_ids: BTreeSet<u64>,
     /// By store: the revision of its object that was last compared, and the result.
     comparisons: Vec<(u64, Comparison)>,
 }
@@ -34,7 +31,7 @@ pub struct RecordWrite {
 enum Comparison {
     Refused,
     Empty,
-    /// A placeholder or another record of an earlier generation. Its store has lost no write or claim
+    /// A placeholder or another record of an earlier set number. Its store has lost no write or claim
     /// of this one, so it only lags.
     Unfilled,
     /// With the record that adds the value to the store's.
@@ -52,11 +49,7 @@ impl RecordWrite {
     ) -> Self {
         let value = Record { store_ids: set.get_store_ids().clone(), ..value };
         let comparisons = vec![(0, Comparison::Refused); set.get_store_count()];
-        Self { set, value, creation_rule, min_sequence, retired_ids: BTreeSet::new(), comparisons }
-    }
-
-    pub fn with_retired_ids(self, retired_ids: BTreeSet<u64>) -> Self {
-        Self { retired_ids, ..self }
+        Self { set, value, creation_rule, min_sequence, comparisons }
     }
 
     pub fn get_value(&self) -> &Record {
@@ -118,15 +111,13 @@ impl RecordWrite {
     fn create_record(&self, objects: &Objects) -> Record {
         let mut record = self.value.clone();
         for (store_id, object) in self.set.list_objects(objects) {
-            if let Some(Content::Record(stored)) = object.get_content() {
-                record.merge_urls(stored, &self.retired_ids);
-            }
-            let (origin, generation) = (Some(record.origin), record.generation);
+            let (origin, set_number) = (Some(record.origin), record.set_number);
             if let RecordState::Valid(stored) =
-                self.set.classify_record(store_id, object.get_content(), origin, generation)
+                self.set.classify_record(store_id, object.get_content(), origin, set_number)
             {
+                record.format = stored.format.raise_to(&record.format);
+                record.lost_mark = record.lost_mark.max(stored.lost_mark);
                 record.merge_keys(stored.keys.iter().cloned());
-                record.lineage.merge(&stored.lineage);
             }
         }
         record
@@ -138,7 +129,7 @@ impl RecordWrite {
     }
 
     fn compare_record(&self, store_id: u64, content: Option<&Content>) -> Comparison {
-        let value @ Record { origin, generation, .. } = &self.value;
+        let value @ Record { origin, set_number, .. } = &self.value;
         let own_record = match content {
             Some(Content::Record(stored)) if stored.store_id == store_id => Some(stored),
             _ => None,
@@ -147,7 +138,7 @@ impl RecordWrite {
         if is_claimed && !is_mutant!(OverwritesClaimedRecord) {
             return Comparison::Refused;
         }
-        let stored = match self.set.classify_record(store_id, content, Some(*origin), *generation) {
+        let stored = match self.set.classify_record(store_id, content, Some(*origin), *set_number) {
             RecordState::Empty if own_record.is_some() => return Comparison::Unfilled,
             RecordState::Empty => return Comparison::Empty,
             RecordState::Valid(stored) => stored,
@@ -161,30 +152,20 @@ impl RecordWrite {
             }
             RecordState::Moved(_) | RecordState::Unusable => return Comparison::Refused,
         };
-        if stored.generation != value.generation {
+        if stored.set_number != value.set_number {
             return Comparison::Refused;
         }
-        let is_recorded_term =
-            stored.term.map(|term| term.ballot) >= value.term.map(|term| term.ballot);
         let mut record = Record {
             owner: value.owner,
-            mark: stored.mark.max(value.mark),
-            term: if is_recorded_term { stored.term } else { value.term },
             pending_restore: None,
-            earlier_pending_restores: Vec::new(),
             resumed_epoch: None,
             lost_epoch: stored.lost_epoch.max(value.lost_epoch),
+            format: stored.format.raise_to(&value.format),
             head_urls: value.head_urls.clone(),
-            is_format_1: stored.is_format_1 && value.is_format_1,
             successor_urls: value.successor_urls.clone(),
-            known_urls: value.known_urls.clone(),
+            lost_mark: stored.lost_mark.max(value.lost_mark),
             ..Record::clone(stored)
         };
-        record.merge_urls(stored, &self.retired_ids);
-        record.lineage.merge(&value.lineage);
-        if is_mutant!(RemovesLineageAndJumps) {
-            record.lineage = Default::default();
-        }
         let has_new_header = record != **stored;
         match record.merge_keys(value.keys.iter().cloned()) || has_new_header {
             true => Comparison::Behind(Box::new(record)),

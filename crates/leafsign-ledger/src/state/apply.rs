@@ -67,9 +67,9 @@ impl LedgerState {
             self.members = members.clone();
         }
         let Some(batch) = batch else { return Ok(()) };
-        if self.header.has_version_4() {
+        if self.header.has_version_4() && !self.header.has_version_5() {
             let start_ms = self.header.clock.wall_time_ms;
-            self.recovery.timeline.record_batch(position, start_ms, batch.wall_time_ms);
+            self.recovery.version_4.record_batch(position, start_ms, batch.wall_time_ms);
         }
         self.advance_clock(batch.wall_time_ms, batch.elapsed_us);
         self.prefetch_bindings(&batch.decisions, records);
@@ -321,15 +321,13 @@ impl LedgerState {
             Decision::ArchiveTrees { key_index, tree_count } => {
                 self.archive_trees(key_index, tree_count as usize, records)?
             }
-            Decision::RecordSkippedRanges(ranges) => {
-                let lineage = Arc::make_mut(&mut self.recovery.lineage);
-                ranges.into_iter().for_each(|range| lineage.add_range(range));
-            }
-            Decision::CoverSeals(seals) => {
-                Arc::make_mut(self.recovery.covered_seals.get_or_insert_default()).merge(&seals);
-            }
-            Decision::RecordEpoch(record) => {
-                self.recovery.timeline.record_epoch(*record);
+            Decision::RecordSkippedRanges(ranges) => self.recovery.version_4.add_ranges(ranges),
+            Decision::CoverSeals(seals) => self.recovery.version_4.cover_seals(*seals),
+            Decision::RecordEpoch(record) => self.recovery.version_4.record_epoch(*record),
+            Decision::SetSectors(changes) => {
+                for (key_index, sectors) in changes {
+                    self.set_sectors(key_index, sectors)?;
+                }
             }
             Decision::SetCoveredPosition(position) => {
                 self.recovery.covered_position = position;
@@ -443,6 +441,7 @@ impl LedgerState {
         let top_summary_offset =
             records.append_blob(BlobKind::Summary, &upload.top_summary_nodes)?;
         let mut key = Key::new(new_key, operation_id, top_summary_offset, self.header.clock);
+        key.limit_to_sector(self.get_generation());
         let layout = key.get_layout();
         let offsets = upload.slices.iter().map(|slice| layout.append_slice(slice, records));
         key.store_tree(0, offsets.collect::<Result<_, _>>()?, self.header.clock.index);

@@ -9,24 +9,26 @@ use compact_str::CompactString;
 use leafsign_lms::KeyParams;
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::login::LoginRule;
-use leafsign_protocol::operator::{Receipt, RevokedCertificates};
+use leafsign_protocol::operator::RevokedCertificates;
 use leafsign_protocol::{
     Attributes, DeviceProfile, Epoch, FencingToken, KeyId, LogPosition, Mark, MessageDigest,
     Refusal, SessionId, Slot, TeamId, TokenHash, decode, encode,
 };
 use serde::{Deserialize, Serialize};
 
+use super::sectors::SectorState;
 use super::slice::TreeSlice;
 use crate::ReplicaError;
+use crate::migration::version_4_recovery::{EpochRecord, Receipt, RecordedSeals, SkippedRange};
 pub use crate::reservations::Seal;
-use crate::reservations::StorePlacement;
+use crate::reservations::{RecordedSectors, StorePlacement};
 
 /// The payload of an entry: the leader's clocks, and what it decided since its previous entry.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Batch {
     /// The cluster version whose format and checks apply.
     pub version: u32,
-    /// Read before the monotonic clock, so that a pause between the reads only enlarges a skip.
+    /// Read before the monotonic clock.
     pub wall_time_ms: u64,
     /// Monotonic time since this leader's previous batch, or since the start of its term.
     pub elapsed_us: u64,
@@ -140,8 +142,8 @@ pub enum Decision {
         key_index: KeyIndex,
         tree_count: u32,
     },
-    /// Since cluster version 4. Follows [`Self::StartEpoch`].
-    RecordEpoch(Box<super::EpochRecord>),
+    /// Only release 0.4.0 decides it.
+    RecordEpoch(Box<EpochRecord>),
     /// The first outcome of a change. Since cluster version 4.
     RecordOutcome {
         key: OperationKey,
@@ -159,10 +161,11 @@ pub enum Decision {
         tree_index: u32,
         description: String,
     },
-    /// Adds to [`super::RecoveryState::lineage`]. Since cluster version 4.
-    RecordSkippedRanges(Vec<crate::reservations::SkippedRange>),
-    /// Adds to [`super::RecoveryState::covered_seals`]. Since cluster version 4.
-    CoverSeals(Box<crate::reservations::RecordedSeals>),
+    /// Only release 0.4.0 decides it, like `CoverSeals`.
+    RecordSkippedRanges(Vec<SkippedRange>),
+    CoverSeals(Box<RecordedSeals>),
+    /// Gives a key of this entry its sectors, or places or accepts those of an older key.
+    SetSectors(Vec<(KeyIndex, SectorState)>),
 }
 
 /// What the copies of one change have in common.
@@ -375,13 +378,29 @@ pub enum EpochCause {
     },
     Automatic,
     NothingLost,
-    Restored {
+    /// A restore of a release before cluster version 5.
+    RestoredWithReceipt {
         receipt: Receipt,
         new_admin_token_hash: Option<TokenHash>,
         /// Whether the bindings after the last accepted mark become void (S6).
         voids_bindings: bool,
         are_stores_lost: bool,
     },
+    /// Its entry raises the cluster version to at least 5.
+    Restored(Restore),
+}
+
+/// A restore, on intact stores or into a new generation.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Restore {
+    pub new_admin_token_hash: Option<TokenHash>,
+    /// Whether the bindings after the last accepted mark become void (S6).
+    pub voids_bindings: bool,
+    /// Per key. Accepted ones never change.
+    pub sectors: Vec<SectorState>,
+    /// See [`super::RecoveryState`].
+    pub absent_sectors: BTreeMap<super::CeilingId, RecordedSectors>,
+    pub lost_mark: Option<Mark>,
 }
 
 impl Batch {
@@ -451,6 +470,7 @@ impl Decision {
             | Self::SkipTree { .. }
             | Self::RecordSkippedRanges(_)
             | Self::CoverSeals(_) => 4,
+            Self::SetSectors(_) => 5,
         }
     }
 

@@ -2,29 +2,43 @@
 
 use std::sync::Arc;
 
-use leafsign_protocol::{KeyId, TokenHash};
+use leafsign_protocol::{KeyId, LogPosition, TokenHash, is_mutant};
 
 use super::check::{ApplyError, CheckFailure, ensure};
-use super::decision::{EpochCause, EpochStart, Suspension};
+use super::decision::{EpochCause, EpochStart, Restore, Suspension};
 use super::records::Records;
 use super::teams::ADMIN_TEAM_ID;
-use super::{LedgerState, Token};
+use super::{LedgerState, SectorState, Token};
 
 impl LedgerState {
+    /// Returns whether this history has skipped every leaf that another one had used by `position` (R1).
+    ///
+    /// An earlier generation has other leaves. In this one, the ceilings that the latest restore read
+    /// cover the positions up to the highest head that it claimed, or without one its whole past.
+    pub fn is_covered(&self, position: LogPosition) -> bool {
+        let (epoch, covered_position) = (position.term.epoch, self.recovery.covered_position);
+        epoch.get_generation() < self.get_generation()
+            || (Some(epoch) < self.header.last_restore
+                && covered_position.is_none_or(|covered| position <= covered))
+    }
+
     pub(super) fn start_epoch(
         &mut self,
         start: EpochStart,
         records: &mut Records<'_>,
     ) -> Result<(), ApplyError> {
+        self.check_epoch_start(&start)?;
         let EpochStart { epoch, cause, bounds, .. } = start;
-        let is_restore = matches!(cause, EpochCause::Restored { .. });
-        let skips_nothing = bounds.is_empty() && self.header.has_heads() && !is_restore;
-        let are_bounds_valid = (bounds.len() == self.keys.len() || skips_nothing)
-            && self.keys.iter().zip(&bounds).all(|(key, bound)| key.leaves.can_skip_below(*bound));
-        ensure(are_bounds_valid, CheckFailure::LeavesOverLimit)?;
         let clock = self.header.clock;
         for (key, bound) in self.keys.iter_mut().zip(bounds) {
-            Arc::make_mut(key).skip_below(bound, is_restore, clock.elapsed_us);
+            let key = Arc::make_mut(key);
+            // Release 0.4.0 bounded a lost history by the pacing, so its skips used that up.
+            match cause {
+                EpochCause::Restored(_) => {}
+                EpochCause::RestoredWithReceipt { .. } => key.leaves.pacing.clear(clock.elapsed_us),
+                _ => key.leaves.pace_skip(bound, clock.elapsed_us),
+            }
+            key.skip_below(bound);
         }
         if self.header.is_provisional() {
             // Each replica derived that time from its own log.
@@ -41,28 +55,83 @@ impl LedgerState {
                 self.replace_admin_tokens(admin_token_hash);
             }
             EpochCause::Automatic | EpochCause::NothingLost => {}
-            EpochCause::Restored {
+            EpochCause::RestoredWithReceipt {
                 receipt,
                 new_admin_token_hash,
                 voids_bindings,
                 are_stores_lost,
             } => {
-                if voids_bindings {
-                    self.void_unaccepted_bindings(records)?;
-                }
-                self.close_sessions_and_suspend_teams()?;
-                new_admin_token_hash.into_iter().for_each(|hash| self.replace_admin_tokens(hash));
+                self.record_restore(new_admin_token_hash, voids_bindings, records)?;
                 self.receipt = Some(Arc::new(receipt));
-                (self.header.last_restore, self.header.seal) = (Some(epoch), None);
-                // The frontiers are those of the receipt, so a later skip by time starts here.
-                self.header.accepted.wall_time_ms = clock.wall_time_ms;
                 if are_stores_lost {
                     self.header.stores_lost_epoch = Some(epoch);
                     self.stores.destination_ids.clear();
                 }
             }
+            EpochCause::Restored(restore) => {
+                self.record_restore(restore.new_admin_token_hash, restore.voids_bindings, records)?;
+                self.enter_generation(restore);
+            }
         }
         Ok(self.record_action(start.actor, start.description, records)?)
+    }
+
+    /// Checks that each key skips forward, and at least to the sector of the epoch's generation.
+    fn check_epoch_start(&self, start: &EpochStart) -> Result<(), CheckFailure> {
+        let EpochStart { epoch, cause, bounds, .. } = start;
+        let skips_nothing = bounds.is_empty()
+            && self.header.has_heads()
+            && !matches!(cause, EpochCause::Restored(_) | EpochCause::RestoredWithReceipt { .. });
+        let are_bounds_valid = (bounds.len() == self.keys.len() || skips_nothing)
+            && self.keys.iter().zip(bounds).all(|(key, bound)| key.leaves.can_skip_below(*bound));
+        ensure(are_bounds_valid, CheckFailure::LeavesOverLimit)?;
+        let generation = epoch.get_generation();
+        let EpochCause::Restored(Restore { sectors, .. }) = cause else {
+            let keeps_generation = generation == self.get_generation() || self.keys.is_empty();
+            return ensure(keeps_generation, CheckFailure::LeavesOverLimit);
+        };
+        let reaches_sector = |(index, state): (usize, &SectorState)| {
+            let (key, params) = (&self.keys[index], self.keys[index].identity.params);
+            (*state == key.sectors || !key.sectors.is_accepted())
+                && state.find_sectors().is_none_or(|sectors| sectors.is_valid(params))
+                && bounds[index] >= state.get_sector(params, generation).start
+        };
+        let are_sectors_valid = generation >= self.get_generation()
+            && sectors.len() == self.keys.len()
+            && sectors.iter().enumerate().all(reaches_sector);
+        let is_unchecked = is_mutant!(RecoversWithoutSkip)
+            || is_mutant!(RestoreOmitsSectorStart)
+            || is_mutant!(RestoresOnEarlierGeneration);
+        ensure(are_sectors_valid || is_unchecked, CheckFailure::LeavesOverLimit)
+    }
+
+    fn record_restore(
+        &mut self,
+        new_admin_token_hash: Option<TokenHash>,
+        voids_bindings: bool,
+        records: &Records<'_>,
+    ) -> Result<(), ApplyError> {
+        if voids_bindings {
+            self.void_unaccepted_bindings(records)?;
+        }
+        self.close_sessions_and_suspend_teams()?;
+        new_admin_token_hash.into_iter().for_each(|hash| self.replace_admin_tokens(hash));
+        (self.header.last_restore, self.header.seal) = (Some(self.header.epoch), None);
+        self.header.accepted.wall_time_ms = self.header.clock.wall_time_ms;
+        Ok(())
+    }
+
+    fn enter_generation(&mut self, restore: Restore) {
+        let generation = self.get_generation();
+        for (key, sectors) in self.keys.iter_mut().zip(restore.sectors) {
+            let key = Arc::make_mut(key);
+            if std::mem::replace(&mut key.sectors, sectors) != sectors {
+                self.recovery.sectors_index = self.header.clock.index;
+            }
+            key.limit_to_sector(generation);
+        }
+        self.recovery.absent_sectors = Arc::new(restore.absent_sectors);
+        self.recovery.lost_mark = restore.lost_mark;
     }
 
     /// Another history may have given these leaves to other requests, before heads.

@@ -18,6 +18,7 @@ use super::decision::{KeyPolicy, NewKey};
 use super::leaves::Leaves;
 use super::ranges::RangeSet;
 use super::rate::TokenBucket;
+use super::sectors::SectorState;
 use super::slice::SliceLayout;
 use crate::reservations::RecordedKey;
 
@@ -25,6 +26,7 @@ use crate::reservations::RecordedKey;
 pub struct Key {
     pub identity: KeyIdentity,
     pub leaves: Leaves,
+    pub sectors: SectorState,
     pub is_frozen: bool,
     pub policy: KeyPolicy,
     /// They are here, not with the teams, because a binding copies its key anyway. A quota outlives
@@ -105,6 +107,7 @@ impl Key {
                 params.capacity(),
                 TokenBucket::new(max_rate, burst, clock.elapsed_us),
             ),
+            sectors: SectorState::Unplaced,
             is_frozen: false,
             policy,
             grant_quotas: BTreeMap::new(),
@@ -232,7 +235,6 @@ impl Key {
             && self.leaves.has_unspent(leaves)
     }
 
-    /// The skip is withdrawn from the pacing, so no later leaf is reserved sooner than without it (S8).
     pub(super) fn skip_tree(&mut self, tree_index: u32, now_us: u64) {
         self.leaves.skip_faulty(self.get_tree_leaves(tree_index), now_us);
         self.first_uncertified = self.first_uncertified.max(u64::from(tree_index) + 1);
@@ -278,8 +280,8 @@ impl Key {
         self.leaves.skip_faulty(leaves, now_us);
     }
 
-    pub(super) fn skip_below(&mut self, bound: u64, is_restore: bool, now_us: u64) {
-        self.leaves.skip_below(bound, is_restore, now_us);
+    pub(super) fn skip_below(&mut self, bound: u64) {
+        self.leaves.skip_below(bound);
         self.first_uncertified = self.first_uncertified.max(bound / self.get_tree_len());
         self.advance_first_uncertified();
         let first_index = self.first_uncertified;

@@ -17,6 +17,8 @@ pub struct Leaves {
     pub capacity: u64,
     pub spent: u64,
     pub leased: u64,
+    /// The last leaves, which belong to later generations. The ceiling never enters them (G1).
+    pub recovery_leaves: u64,
     /// Includes the skips of every other cold start.
     pub skipped_by_restore: u64,
     pub skipped_by_faulty_tree: u64,
@@ -38,6 +40,7 @@ impl Leaves {
             capacity,
             spent: 0,
             leased: 0,
+            recovery_leaves: 0,
             skipped_by_restore: 0,
             skipped_by_faulty_tree: 0,
             skipped_by_refusal: 0,
@@ -53,23 +56,28 @@ impl Leaves {
         self.skipped_by_restore + self.skipped_by_faulty_tree + self.skipped_by_refusal
     }
 
-    pub fn get_remaining(&self) -> u64 {
-        self.capacity - self.frontier + self.returned.get_leaf_count()
+    /// Returns the end of the leaves that this generation may use.
+    pub fn get_sector_end(&self) -> u64 {
+        self.capacity - self.recovery_leaves
     }
 
-    /// Returns the count of leaves that are neither spent nor skipped.
+    pub fn get_remaining(&self) -> u64 {
+        self.get_sector_end() - self.frontier + self.returned.get_leaf_count()
+    }
+
+    /// Returns the count of this generation's leaves that are neither spent nor skipped.
     pub fn get_unspent(&self) -> u64 {
         self.get_remaining() + self.leased
     }
 
     /// Returns the leaves that a skip to `bound` would cost, or to the frontier if that is higher.
     pub fn count_unspent_below(&self, bound: u64) -> u64 {
-        self.get_unspent() - (self.capacity - bound.max(self.frontier))
+        self.leased + self.returned.get_leaf_count() + bound.saturating_sub(self.frontier)
     }
 
     /// Returns how far pacing lets the frontier advance at `now_us`.
     pub fn get_paced_end(&self, now_us: u64) -> u64 {
-        (self.frontier + self.pacing.get_level(now_us)).min(self.capacity)
+        (self.frontier + self.pacing.get_level(now_us)).min(self.get_sector_end())
     }
 
     pub fn get_lease(&self, session: u64) -> Option<&RangeQueue> {
@@ -84,8 +92,17 @@ impl Leaves {
         (self.frontier..=self.capacity).contains(&bound)
     }
 
+    pub(super) fn set_sector_end(&mut self, end: u64) {
+        assert!(
+            end >= self.ceiling.max(self.frontier),
+            "sector end {end} is below a reserved leaf"
+        );
+        self.recovery_leaves = if is_mutant!(RaisesPastSector) { 0 } else { self.capacity - end };
+        self.check_counters();
+    }
+
     pub(super) fn raise_ceiling(&mut self, ceiling: u64) -> Result<(), CheckFailure> {
-        ensure(ceiling <= self.capacity, CheckFailure::LeavesOverLimit)?;
+        ensure(ceiling <= self.get_sector_end(), CheckFailure::LeavesOverLimit)?;
         self.ceiling = self.ceiling.max(ceiling);
         Ok(())
     }
@@ -147,16 +164,18 @@ impl Leaves {
         self.check_counters();
     }
 
-    /// Skips every unspent leaf below `bound`, and sets the frontier and the ceiling to it.
-    ///
-    /// The skip uses up pacing as leases would, so that the frontier stays below the line that a
-    /// later skip by time assumes (S8).
-    pub(super) fn skip_below(&mut self, bound: u64, is_restore: bool, now_us: u64) {
-        self.skipped_by_restore += self.count_unspent_below(bound);
-        match is_restore || bound > self.get_paced_end(now_us) {
+    /// Uses up the pacing for a skip to `bound`, as leases would.
+    pub(super) fn pace_skip(&mut self, bound: u64, now_us: u64) {
+        match bound > self.get_paced_end(now_us) {
             true => self.pacing.clear(now_us),
             false => self.pacing.withdraw(bound - self.frontier, now_us),
         }
+    }
+
+    /// Skips every unspent leaf below `bound`, and sets the frontier and the ceiling to it.
+    pub(super) fn skip_below(&mut self, bound: u64) {
+        self.skipped_by_restore += self.count_unspent_below(bound);
+        self.recovery_leaves = self.recovery_leaves.min(self.capacity - bound);
         (self.leases, self.leased, self.returned) = Default::default();
         (self.frontier, self.ceiling) = (bound, bound);
         self.check_counters();
@@ -164,6 +183,7 @@ impl Leaves {
 
     /// Returns the count of the removed leaves, which the caller counts as skipped.
     fn remove_unspent(&mut self, leaves: Range<u64>, now_us: u64) -> u64 {
+        let leaves = leaves.start..leaves.end.min(self.get_sector_end());
         if leaves.end > self.frontier {
             self.returned.push_range(self.frontier..leaves.end);
             self.advance_frontier(leaves.end, now_us);
@@ -182,9 +202,13 @@ impl Leaves {
     /// Asserts that the counters add up to the capacity (I6).
     fn check_counters(&self) {
         assert_eq!(
-            self.spent + self.get_skipped() + self.leased + self.get_remaining(),
+            self.spent
+                + self.get_skipped()
+                + self.leased
+                + self.get_remaining()
+                + self.recovery_leaves,
             self.capacity,
-            "spent + skipped + leased + remaining differs from capacity"
+            "spent + skipped + leased + remaining + recovery_leaves differs from capacity"
         );
     }
 }

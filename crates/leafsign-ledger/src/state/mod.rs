@@ -19,17 +19,16 @@ mod leaves;
 pub mod limits;
 mod operations;
 mod operator_login;
-mod pending_seals;
 mod ranges;
 mod rate;
 mod records;
 mod revocations;
+mod sectors;
 mod signing;
 mod slice;
 mod teams;
 #[cfg(test)]
 pub mod tests;
-mod timeline;
 mod tokens;
 mod tree_blocks;
 
@@ -40,9 +39,8 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use leafsign_protocol::audit::AuditHead;
 use leafsign_protocol::login::LoginRule;
-use leafsign_protocol::operator::Receipt;
 use leafsign_protocol::{
-    Epoch, FencingToken, KeyId, LogPosition, Refusal, SessionId, decode, encode,
+    Epoch, FencingToken, KeyId, LogPosition, Mark, Refusal, SessionId, decode, encode,
 };
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
@@ -51,8 +49,8 @@ pub use self::check::CheckFailure;
 pub use self::chunked_vec::ChunkedVec;
 pub use self::decision::{
     AcceptedMark, AdminEvent, Answer, Batch, Change, Decision, EpochCause, EpochStart, KeyIndex,
-    KeyPolicy, NewKey, OperationKey, Origin, Seal, SignBatch, SignItem, StateDigest, Suspension,
-    TeamChange, TokenLogin, TreeUpload, Verdict,
+    KeyPolicy, NewKey, OperationKey, Origin, Restore, Seal, SignBatch, SignItem, StateDigest,
+    Suspension, TeamChange, TokenLogin, TreeUpload, Verdict,
 };
 pub use self::effects::{Effects, Reply, SignedItem};
 pub use self::hashed_map::HashedMap;
@@ -64,17 +62,18 @@ pub use self::ranges::{RangeQueue, RangeSet};
 pub use self::rate::{MICROS_PER_SECOND, TeamRates, TokenBucket};
 pub use self::records::{BlobKind, Records};
 pub use self::revocations::LoggedRevocations;
+pub use self::sectors::SectorState;
 pub use self::signing::{Lookup, create_audit_record};
 pub use self::slice::{SliceLayout, TreeSlice};
 pub use self::teams::{ADMIN_TEAM_ID, Team, Teams};
-pub use self::timeline::{Branch, Coverage, EpochRecord, Timeline};
 pub use self::tokens::{Token, Tokens};
 pub use self::tree_blocks::{TreeBlocks, TreeLocation};
 use crate::ReplicaError;
 use crate::consensus::{Log, Members};
 use crate::migration::layouts::{self, LAST_LAYOUT_VERSION};
+use crate::migration::version_4_recovery::{Receipt, Version4Recovery};
 pub use crate::reservations::CeilingId;
-use crate::reservations::{Lineage, RecordedKey, RecordedSeals, StoreCommandState, StorePlacement};
+use crate::reservations::{RecordedKey, RecordedSectors, StoreCommandState, StorePlacement};
 
 /// The highest version of the entries, their checks and the state's encoding that this build has.
 pub const CLUSTER_VERSION: u32 = 5;
@@ -133,7 +132,8 @@ pub struct LedgerState {
     // The stores, and what restores have left.
     pub stores: StoreState,
     pub recovery: RecoveryState,
-    /// The receipt of the latest restore in this history.
+    /// Of the latest restore. Only a checkpoint below cluster version 5 holds it.
+    #[serde(skip)]
     pub receipt: Option<Arc<Receipt>>,
     /// The ceilings of the keys that only other histories have.
     pub absent_ceilings: Arc<BTreeMap<CeilingId, u64>>,
@@ -157,11 +157,14 @@ pub struct RecoveryState {
     /// The highest mark in the heads that the latest restore claimed. A commit above it in an earlier
     /// epoch shows that the stores had been rolled back.
     pub covered_position: Option<LogPosition>,
-    pub timeline: Timeline,
-    /// The ranges that the records have held, so that a refill writes them again (R3).
-    pub lineage: Arc<Lineage>,
-    /// The recorded seals that the skips by time have read (R1). `None` before the first such skip.
-    pub covered_seals: Option<Arc<RecordedSeals>>,
+    /// The latest mark that proved a rollback of the stores. It is of an earlier generation.
+    pub lost_mark: Option<Mark>,
+    /// The sectors in the records of the keys in [`LedgerState::absent_ceilings`].
+    pub absent_sectors: Arc<BTreeMap<CeilingId, RecordedSectors>>,
+    /// The latest entry that changed the sectors of a key from before cluster version 5.
+    pub sectors_index: u64,
+    #[serde(skip)]
+    pub version_4: Version4Recovery,
 }
 
 /// The part of the state that is small enough to copy after every entry.
@@ -173,7 +176,7 @@ pub struct Header {
     /// The epoch of the latest cold start.
     pub epoch: Epoch,
     pub last_restore: Option<Epoch>,
-    /// The latest restore that did not trust the stores.
+    /// The latest skip by time of an earlier release.
     pub stores_lost_epoch: Option<Epoch>,
     /// The cold starts have skipped every leaf that another history used until this wall time.
     pub covered_until_ms: u64,
@@ -257,17 +260,13 @@ impl LedgerState {
             && !leafsign_protocol::is_mutant!(RecreatesLostKey)
     }
 
-    /// See [`Timeline::is_covered`].
-    pub fn is_covered(&self, position: LogPosition, answer_time_ms: u64) -> bool {
-        let (timeline, covered_position) =
-            (&self.recovery.timeline, self.recovery.covered_position);
-        timeline.is_covered(&self.header, covered_position, position, answer_time_ms)
-    }
-
     /// Returns [`Self::absent_ceilings`] as the record holds them.
     pub fn list_absent_keys(&self) -> impl Iterator<Item = RecordedKey> {
         let ceilings = self.absent_ceilings.iter();
-        ceilings.map(|(id, ceiling)| RecordedKey::from_ceiling(*id, *ceiling))
+        ceilings.map(|(id, ceiling)| RecordedKey {
+            sectors: self.recovery.absent_sectors.get(id).copied(),
+            ..RecordedKey::from_ceiling(*id, *ceiling)
+        })
     }
 
     /// Returns this state after the unapplied entries among the first `entry_count` of `log`, without

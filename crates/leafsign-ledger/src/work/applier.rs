@@ -64,7 +64,6 @@ pub enum Read {
     Certify(Vec<TreeId>),
     Export { caller: Caller, base: Option<Mark> },
     Archive { caller: Caller, checkpoint: Mark, range: Range<u64> },
-    Receipt(Caller),
     Status { recipient: StatusRecipient, status: Box<ReplicaStatus> },
     SaveTailIndex,
 }
@@ -170,7 +169,6 @@ impl Applier {
             placement: self.state.stores.placement.clone(),
             store_commands: self.state.stores.commands.clone(),
             unanchored_archive_len: self.state.unanchored_archive_len,
-            timeline: self.state.recovery.timeline.clone(),
             revocations: self.state.revocations.clone(),
             rates: self.rates.clone(),
         }
@@ -401,7 +399,6 @@ impl Applier {
                 Some(self.read_archive(caller, &checkpoint, range)?)
             }
             Read::SaveTailIndex => self.save_tail_index(),
-            Read::Receipt(caller) => Some(self.describe_receipt(caller)),
             Read::Status { recipient, status } => Some(self.describe_replica(recipient, status)),
         })
     }
@@ -419,7 +416,7 @@ impl Read {
             Self::Tree { .. } | Self::Leaves { .. } | Self::CheckTree(_) => JobQueueKind::Tree,
             Self::CheckLeaf { .. } | Self::Certify(_) => JobQueueKind::Hash,
             Self::Export { .. } | Self::Archive { .. } => JobQueueKind::Export,
-            Self::Receipt(_) | Self::Status { .. } => JobQueueKind::Describe,
+            Self::Status { .. } => JobQueueKind::Describe,
             Self::SaveTailIndex => JobQueueKind::Checkpoint,
         }
     }

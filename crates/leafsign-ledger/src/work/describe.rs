@@ -19,7 +19,7 @@ use leafsign_protocol::signer::{Outcome, Readiness, ReplicaFrame, ReplicaMessage
 use leafsign_protocol::{Appended, Mark, Refusal, TeamId, TokenHash, encode, format_token_id};
 
 use super::applier::Applier;
-use super::jobs::{Caller, Job, JobOutput, JobQueueKind, Metrics, StatusRecipient, Waiter};
+use super::jobs::{Job, JobOutput, JobQueueKind, Metrics, StatusRecipient, Waiter};
 use super::snapshot::Snapshot;
 use crate::state::{KeyIndex, Token};
 use crate::storage::StorageError;
@@ -86,14 +86,6 @@ impl Job {
 }
 
 impl Applier {
-    pub(super) fn describe_receipt(&self, caller: Caller) -> Job {
-        let (receipt, generation) = (self.state.receipt.clone(), self.generation);
-        Job::new(JobQueueKind::Describe, move |_| {
-            let result = Ok(OperatorReply::Receipt(receipt.map(Arc::unwrap_or_clone)));
-            Ok(JobOutput::Answer { generation, caller, result })
-        })
-    }
-
     /// Completes `status`, which the event loop has filled with what it knows.
     pub(super) fn describe_replica(
         &self,
@@ -145,7 +137,8 @@ impl Snapshot {
             .and_then(|duration_ms| {
                 u64::try_from(duration_ms).ok()?.checked_add(header.clock.wall_time_ms)
             });
-        let built_leaves = leaves.count_unspent_below(key.get_built_end().min(leaves.capacity));
+        let built_leaves =
+            leaves.count_unspent_below(key.get_built_end().min(leaves.get_sector_end()));
         KeyStatus {
             name: identity.name.to_string(),
             params: identity.params.to_string(),
@@ -160,7 +153,7 @@ impl Snapshot {
             capacity: leaves.capacity,
             spent: leaves.spent,
             skipped: leaves.get_skipped(),
-            leased: leaves.leased,
+            leased: leaves.leased + leaves.recovery_leaves,
             remaining: leaves.get_remaining(),
             skipped_by_restore: leaves.skipped_by_restore,
             skipped_by_faulty_tree: leaves.skipped_by_faulty_tree,

@@ -6,7 +6,7 @@ use leafsign_protocol::Mark;
 
 use crate::consensus::Members;
 use crate::reservations::StorePlacement;
-use crate::state::{Header, Key, KeyIndex, LedgerState, MICROS_PER_SECOND, Sessions, Timeline};
+use crate::state::{Header, Key, KeyIndex, LedgerState, MICROS_PER_SECOND, Sessions};
 
 /// Time constant of [`RateEstimate::get_leaves_per_hour`].
 const AVERAGING_US: u64 = 300 * MICROS_PER_SECOND;
@@ -29,7 +29,6 @@ pub struct AppliedSummary {
     pub placement: Option<Arc<StorePlacement>>,
     pub store_commands: Arc<crate::reservations::StoreCommandState>,
     pub unanchored_archive_len: u64,
-    pub timeline: Timeline,
     pub revocations: crate::state::LoggedRevocations,
     pub rates: KeyRates,
 }

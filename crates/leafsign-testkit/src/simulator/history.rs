@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use leafsign_ledger::consensus;
-use leafsign_ledger::state::{AdminEvent, Batch, Decision, EpochCause, Verdict};
+use leafsign_ledger::state::{AdminEvent, Batch, Decision, EpochCause, Restore, Verdict};
 use leafsign_protocol::{Epoch, Mark, SessionId};
 
 pub struct Entry {
@@ -163,7 +163,7 @@ impl History {
         match decision {
             Decision::StartEpoch(start) => {
                 outline.cold_start_count += u32::from(mark.position.index > 0);
-                if let EpochCause::Restored { voids_bindings, .. } = start.cause {
+                if let EpochCause::Restored(Restore { voids_bindings, .. }) = start.cause {
                     let voided_indexes =
                         voids_bindings.then_some(outline.accepted_index + 1..mark.position.index);
                     Arc::make_mut(&mut outline.voided_indexes).extend(voided_indexes);

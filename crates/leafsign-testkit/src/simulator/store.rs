@@ -112,11 +112,11 @@ impl fmt::Display for Store {
                 write!(formatter, "[redirect of {slot} to {}, with {id:?}]", redirect.url)
             }
             Content::Record(record) => {
-                let Record { generation, owner, store_ids, successor_urls, .. } = &*record;
+                let Record { set_number, owner, store_ids, successor_urls, .. } = &*record;
                 let count = store_ids.len();
                 write!(
                     formatter,
-                    "[generation {generation} of {count} stores, {owner}, {successor_urls:?}]"
+                    "[set {set_number} of {count} stores, {owner}, {successor_urls:?}]"
                 )
             }
             content => write!(formatter, "[{content:?}]"),

@@ -51,7 +51,7 @@ impl World {
 
     pub fn has_recorded_seal(&self) -> bool {
         let mut records = self.stores.iter().filter_map(|store| store.read_record());
-        records.any(|record| record.lineage.seals != Default::default())
+        records.any(|record| record.find_lost_mark(None).is_some())
     }
 
     pub fn read_object(&self, store_index: usize, name: ObjectName) -> Content {
@@ -218,10 +218,10 @@ impl World {
 
 /// Returns the request of `refill-stores`. With `are_stores_lost`, it is that of release 0.4.0.
 pub fn create_refill_request(are_stores_lost: bool) -> OperatorRequest {
-    OperatorRequest::RefillStores { are_stores_lost, old_stores: Default::default() }
+    OperatorRequest::RefillStores { are_stores_lost }
 }
 
 /// Orders the records by their generation, and then by the moves within it.
 fn get_revision(record: &Record) -> (u8, u64) {
-    (record.owner.get_generation(), record.generation)
+    (record.owner.get_generation(), record.set_number)
 }

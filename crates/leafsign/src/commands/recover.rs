@@ -7,19 +7,16 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::ArgGroup;
-use leafsign_ledger::state::EXTENSION_4_VERSION;
-use leafsign_process::SystemClock;
 use leafsign_protocol::operator::{OperatorRequest, RecoveryPlan, RestoreRequest, StoresAssertion};
-use leafsign_protocol::{Appended, Slot, TokenHash};
+use leafsign_protocol::{Appended, MAX_GENERATION, Slot, TokenHash};
 use serde_json::{Value, json};
 
 use crate::GlobalOptions;
+use crate::commands::cluster::receipt::save_receipt;
 use crate::commands::cluster::status::{ClusterStatus, State};
-use crate::commands::cluster::stores::OldStoreOptions;
 use crate::files::get_parent_directory;
 use crate::operator::{Operator, OperatorOptions, expect_reply};
 use crate::output::{format_table_with_header, print_result, quote_path, read_answer};
-use crate::receipt_file::{find_latest_receipt, load_receipt, save_receipt};
 use crate::secrets::generate_token;
 use crate::time::format_time;
 
@@ -32,7 +29,7 @@ pub struct Args {
     /// Go on after a stop of every node. Refused if the reservation stores show a lost entry.
     /// Asserts that the stores were not restored together with the disks
     #[arg(long, group = "assertion")]
-    #[arg(conflicts_with_all = ["stores", "earlier", "receipt_output", "stopped_at", "diverged_at", "abandon_replica", "old_store", "abandon_store", "replace_admin_tokens", "dry_run"])]
+    #[arg(conflicts_with_all = ["stores", "generation", "receipt_output", "abandon_replica", "replace_admin_tokens", "dry_run"])]
     nothing_lost: bool,
     /// Go on from disks or a backup that lack entries. Skips every leaf that the lost history can
     /// have used, and suspends all teams
@@ -42,12 +39,17 @@ pub struct Args {
     /// command asks for it
     #[arg(long, group = "stores")]
     stores_intact: bool,
-    /// The reservation stores were emptied or restored too, and no other copy of this ledger runs.
-    /// Skips by elapsed time, which can exhaust keys; needs --receipt or --no-earlier-restore
-    #[arg(long, group = "stores", requires = "earlier")]
+    /// Most reservation stores are lost, or were emptied or restored too. Starts the generation of
+    /// --generation, and gives up every leaf of the earlier ones
+    #[arg(long, group = "stores")]
     stores_lost: bool,
-    /// Accept that these keys never sign again, because the data lacks them or the skip exhausts
-    /// them; the command names them first
+    /// The generation that --stores-lost starts: 1 for the first such recovery, then 2, and so on.
+    /// Asserts that no recovery of this cluster has used the number; a number that is too high is safe
+    #[arg(long, value_name = "N", conflicts_with = "stores_intact")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(MAX_GENERATION)))]
+    generation: Option<u8>,
+    /// Accept that these keys never sign again, because the data lacks them or they have no leaf
+    /// left; the command names them first
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     accept_key_loss: Vec<String>,
     /// Accept the loss of the entries that only these missing or forked replicas hold; the command names them first
@@ -56,23 +58,9 @@ pub struct Args {
     /// Go on although another copy of this ledger still writes to the stores, which seals that copy
     #[arg(long)]
     take_over: bool,
-    /// The receipt of the latest restore, for --stores-lost
-    #[arg(long, group = "earlier", value_name = "FILE")]
-    receipt: Option<PathBuf>,
-    /// Assert that this cluster was never restored before, for --stores-lost
-    #[arg(long, group = "earlier")]
-    no_earlier_restore: bool,
-    /// A new file for this restore's receipt [default: receipt-EPOCH.json beside the operator's file]
+    /// A new file for this restore's receipt, which shows its generation [default: receipt-EPOCH.json beside the operator's file]
     #[arg(long, value_name = "FILE")]
     receipt_output: Option<PathBuf>,
-    /// Assert that no lost history ran after this time (RFC 3339 or Unix seconds), so that
-    /// --stores-lost skips nothing for the downtime since then
-    #[arg(long, value_name = "TIME", value_parser = parse_stop_time_ms)]
-    stopped_at: Option<u64>,
-    /// Assert that the snapshot or clone which caused a suspect key was taken at or after this time,
-    /// so that --stores-lost skips nothing for the time before; needed only when the plan says so
-    #[arg(long, value_name = "TIME", value_parser = parse_branch_time_ms, requires = "stores_lost")]
-    diverged_at: Option<u64>,
     /// Revoke all admin tokens, since a restore can undo revocations, and print a new one
     #[arg(long)]
     replace_admin_tokens: bool,
@@ -83,12 +71,58 @@ pub struct Args {
     #[arg(long)]
     yes: bool,
     #[command(flatten)]
-    old_stores: OldStoreOptions,
+    removed: RemovedOptions,
     #[command(flatten)]
     operator: OperatorOptions,
 }
 
+/// The options of release 0.4.0's skip by time.
+#[derive(clap::Args)]
+struct RemovedOptions {
+    #[arg(long, hide = true)]
+    receipt: Option<String>,
+    #[arg(long, hide = true)]
+    no_earlier_restore: bool,
+    #[arg(long, hide = true)]
+    stopped_at: Option<String>,
+    #[arg(long, hide = true)]
+    diverged_at: Option<String>,
+    #[arg(long, hide = true)]
+    old_store: Vec<String>,
+    #[arg(long, hide = true)]
+    abandon_store: Vec<String>,
+}
+
+impl Args {
+    fn check_options(&self) -> anyhow::Result<()> {
+        let removed_options = [
+            ("--receipt", self.removed.receipt.is_some()),
+            ("--no-earlier-restore", self.removed.no_earlier_restore),
+            ("--stopped-at", self.removed.stopped_at.is_some()),
+            ("--diverged-at", self.removed.diverged_at.is_some()),
+            ("--old-store", !self.removed.old_store.is_empty()),
+            ("--abandon-store", !self.removed.abandon_store.is_empty()),
+        ];
+        if let Some((name, _)) = removed_options.iter().find(|(_, is_given)| *is_given) {
+            bail!(
+                "{name} was removed. Use --stores-lost --generation N, which needs no clock, receipt or \
+                 old store: N is 1 for the first such recovery, then 2, and so on"
+            );
+        }
+        match (self.stores_lost, self.generation) {
+            (true, None) => bail!(
+                "--stores-lost needs --generation N, with a number that no recovery of this cluster has used: \
+                 1 for the first, then 2, and so on. `cluster status`, `cluster verify-backup` and `verify` \
+                 show the generation of a ledger, a backup and a signature"
+            ),
+            (false, Some(_)) => bail!("--generation needs --stores-lost"),
+            _ => Ok(()),
+        }
+    }
+}
+
 pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
+    args.check_options()?;
     tokio::runtime::Runtime::new()?.block_on(async {
         let operator = args.operator.connect().await?;
         wait_for_known_nodes(&operator).await;
@@ -153,29 +187,17 @@ async fn recover_restored(
             _ => StoresAssertion::Unstated,
         },
         take_over: args.take_over,
-        earlier_receipt: args.receipt.as_deref().map(load_receipt).transpose()?,
-        no_earlier_restore: args.no_earlier_restore,
-        stopped_at_ms: args.stopped_at,
-        diverged_at_ms: Appended(args.diverged_at),
+        generation: Appended(args.generation.unwrap_or(0)),
         new_admin_token_hash: admin_token.as_deref().map(TokenHash::from_token),
         accepted_key_losses: Appended(args.accept_key_loss.clone()),
         abandoned_replicas: Appended(abandoned_replicas),
-        old_stores: args.old_stores.parse_urls()?.into(),
-        ..RestoreRequest::default()
-    };
-    let stamp_request = || RestoreRequest {
-        operator_wall_time_ms: SystemClock.get_wall_time_ms(),
-        ..request.clone()
     };
 
+    check_releases(operator).await?;
     check_highest_log(operator, None).await?;
-    let (slot, reply) =
-        operator.call_cluster(|| OperatorRequest::PlanRestore(stamp_request())).await?;
-    check_coordinator_release(operator, slot, &request.abandoned_replicas.0).await?;
+    let (_, reply) =
+        operator.call_cluster(|| OperatorRequest::PlanRestore(request.clone())).await?;
     let shown_plan = expect_reply!(reply, RecoveryPlan)?;
-    if args.stores_lost {
-        check_receipt_is_latest(args, &request, &shown_plan)?;
-    }
     if args.dry_run {
         return print_result(options, &describe_plan(&shown_plan), |_| format_plan(&shown_plan));
     }
@@ -194,7 +216,7 @@ async fn recover_restored(
         check_highest_log(operator, None).await?;
     }
     let (slot, reply) =
-        operator.call_cluster(|| OperatorRequest::PrepareRestore(stamp_request())).await?;
+        operator.call_cluster(|| OperatorRequest::PrepareRestore(request.clone())).await?;
     let plan = expect_reply!(reply, RecoveryPlan)?;
     ensure!(
         args.yes || plan.last_entry_time_ms >= shown_plan.last_entry_time_ms,
@@ -203,13 +225,12 @@ async fn recover_restored(
     );
 
     check_highest_log(operator, Some(slot)).await?;
-    check_coordinator_release(operator, slot, &request.abandoned_replicas.0).await?;
 
-    // The receipt must be durable before any leaf past the skip can be used.
+    // The receipt notes the generation before any of its leaves can be used.
     let default_path =
         || args.operator.operator_config.with_file_name(format!("receipt-{}.json", plan.epoch));
     let receipt_path = args.receipt_output.clone().unwrap_or_else(default_path);
-    save_receipt(&receipt_path, plan.receipt.as_ref().context("the restore has no receipt")?)?;
+    save_receipt(&receipt_path, plan.epoch)?;
     if let Err(error) =
         operator.call_replica(slot, OperatorRequest::CommitRestore { epoch: plan.epoch }).await
     {
@@ -219,19 +240,20 @@ async fn recover_restored(
             )
         });
         bail!(
-            "{}. The restore may have taken effect, so {} is now the latest receipt. If the ledger \
-             is still sealed, run the command again{token_text}",
+            "{}. The restore may have taken effect. If the ledger is still sealed, run the command \
+             again{token_text}",
             operator.insert_config_path(&error.to_string()),
+        );
+    }
+    let mut text = format!("{}The ledger is unsealed.\n", format_plan(&plan));
+    if let Some(generation) = args.generation {
+        text += &format!(
+            "Never use generation {generation} again: keep {}, which notes it, and take a backup.\n",
             quote_path(&receipt_path)
         );
     }
-    let mut text = format!(
-        "{}The ledger is unsealed. Keep {} where no restore can roll it back: it is needed if the \
-         reservation stores are ever lost.\nEvery team but admin is suspended. Repeat any revocation, \
-         suspension or freeze made after the log's end, then run:\n  leafsign team resume --all",
-        format_plan(&plan),
-        receipt_path.display()
-    );
+    text += "Every team but admin is suspended. Repeat any revocation, suspension or freeze made after the \
+             log's end, then run:\n  leafsign team resume --all";
     if let Some(token) = &admin_token {
         text += &format!("\nThe new admin token, shown only now:\n{token}");
     }
@@ -250,42 +272,15 @@ async fn check_highest_log(operator: &Operator, coordinator: Option<Slot>) -> an
     }
 }
 
-/// Earlier releases can drop confirmed entries in a restore, even those of an upgraded replica.
-/// A replica that does not answer may be upgraded too, unless it is in `abandoned_replicas`.
-async fn check_coordinator_release(
-    operator: &Operator,
-    coordinator: Slot,
-    abandoned_replicas: &[String],
-) -> anyhow::Result<()> {
-    let statuses = Vec::from_iter(operator.get_statuses().await.into_iter().flatten());
-    let may_be_upgraded = |slot: Slot| match statuses.iter().find(|status| status.id.slot == slot) {
-        Some(status) => status.version.max_cluster_version >= EXTENSION_4_VERSION,
-        None => !abandoned_replicas.contains(&slot.to_string()),
-    };
-    ensure!(
-        may_be_upgraded(coordinator)
-            || !(0..operator.addresses.len() as u8).map(Slot).any(may_be_upgraded),
-        "nothing was restored: {coordinator} would coordinate the restore with an earlier release, which \
-         can drop confirmed entries; restart {coordinator} on this release, and run the command again"
-    );
-    Ok(())
-}
-
-/// The receipts on this machine outlive every node that knows of their restores.
-fn check_receipt_is_latest(
-    args: &Args,
-    request: &RestoreRequest,
-    plan: &RecoveryPlan,
-) -> anyhow::Result<()> {
-    let origin = plan.receipt.as_ref().context("the restore has no receipt")?.origin;
-    let paths = args.receipt.iter().chain([&args.operator.operator_config]);
-    let receipts = paths.filter_map(|path| find_latest_receipt(get_parent_directory(path), origin));
-    let presented_epoch = request.earlier_receipt.as_ref().map(|receipt| receipt.epoch);
-    match receipts.max().filter(|(epoch, _)| Some(*epoch) > presented_epoch) {
-        Some((epoch, path)) => bail!(
-            "nothing was changed: the restore of epoch {epoch} is later than this command asserts; \
-             pass --receipt {}",
-            quote_path(&path)
+/// Fails if a replica answers that cannot decode the requests of wire version 6.
+pub async fn check_releases(operator: &Operator) -> anyhow::Result<()> {
+    let mut statuses = operator.get_statuses().await.into_iter().flatten();
+    match statuses.find(|status| status.version.max_cluster_version < 5) {
+        Some(status) => bail!(
+            "nothing was changed: {} runs release {}. Restart every replica on this release, and run the \
+             command again",
+            status.id.slot,
+            status.version.release
         ),
         None => Ok(()),
     }
@@ -323,10 +318,12 @@ fn describe_plan(plan: &RecoveryPlan) -> Value {
         "last_entry_time_ms": plan.last_entry_time_ms,
         "record_time_ms": plan.record_time_ms,
         "voids_bindings": plan.voids_bindings,
-        "assumed_branch_time_ms": plan.assumed_branch_time_ms,
+        "generation": plan.epoch.get_generation(),
         "losses": plan.losses,
         "missing_keys": plan.missing_keys,
         "frozen_keys": plan.frozen_keys,
+        "suspect_keys": plan.suspect_keys,
+        "keys_without_sectors": plan.keys_without_sectors,
         "lost_keys": Vec::from_iter(plan.list_key_losses()),
     })
 }
@@ -342,35 +339,39 @@ pub fn format_plan(plan: &RecoveryPlan) -> String {
         Some(time_ms) => format!("were last written at {}", format_time(time_ms)),
         None => "show no earlier history".into(),
     };
-    let retries = match (&plan.receipt, plan.voids_bindings) {
+    let retries = match (plan.is_restore.0, plan.voids_bindings) {
         (_, true) => "Requests from the log's last seconds or later get new leaves when retried.",
-        (Some(_), false) => "Requests from after the log's end get new leaves when retried.",
-        (None, false) => "No entry is lost, so every retry returns its original signature.",
+        (true, false) => "Requests from after the log's end get new leaves when retried.",
+        (false, false) => "No entry is lost, so every retry returns its original signature.",
     };
     let mut text = format!(
         "The latest log is on {} and ends at {}.\nThe reservation stores {stores}.\n{retries}\n",
         plan.chosen_slot,
         format_time(plan.last_entry_time_ms),
     );
-    if let Some(time_ms) = plan.assumed_branch_time_ms.0 {
-        text += &format!(
-            "The log does not show when the other history branched off, so the skip starts at {}. \
-             If you know when the snapshot or clone was taken, --diverged-at skips less.\n",
-            format_time(time_ms)
-        );
+    if let generation @ 1.. = plan.epoch.get_generation() {
+        text += &format!("The ledger goes on in generation {generation}.\n");
     }
     text += &match plan.losses.is_empty() {
         true => "No leaf is skipped.\n".into(),
         false => format_table_with_header(header, rows),
     };
     for name in plan.list_key_losses() {
-        let cause = match plan.missing_keys.0.contains(name) {
-            true => {
-                "the receipt or the stores know it, but this data lacks it; a later backup may have it"
-            }
-            false => "the skip exhausts it",
+        let cause = if plan.missing_keys.0.contains(name) {
+            "the stores know it, but this data lacks it; a later backup may have it"
+        } else if plan.keys_without_sectors.0.contains(name) {
+            "this data is from before it had leaves for later generations; a later backup may have them"
+        } else {
+            "it has no leaf left in this generation"
         };
         text += &format!("Key {} can never sign again: {cause}.\n", name.escape_debug());
+    }
+    if !plan.suspect_keys.0.is_empty() {
+        text += &format!(
+            "These keys become frozen and suspect, because the stores were rolled back, and two histories \
+             may have used one of their leaves: {}.\n",
+            plan.suspect_keys.0.join(", ").escape_debug()
+        );
     }
     if !plan.frozen_keys.0.is_empty() {
         text += &format!(
@@ -381,39 +382,4 @@ pub fn format_plan(plan: &RecoveryPlan) -> String {
         );
     }
     text
-}
-
-/// A time without a fraction stands for the end of its second, which only enlarges the skip.
-fn parse_stop_time_ms(text: &str) -> Result<u64, String> {
-    let time = parse_time(text)?;
-    let rounding_ms = if time.subsec_nanos() == 0 { 999 } else { 1 };
-    Ok(time.as_millis() as u64 + rounding_ms)
-}
-
-/// Rounds down, which only enlarges the skip.
-fn parse_branch_time_ms(text: &str) -> Result<u64, String> {
-    Ok(parse_time(text)?.as_millis() as u64)
-}
-
-/// Returns the time since the Unix epoch.
-fn parse_time(text: &str) -> Result<Duration, String> {
-    let time = match text.trim().parse::<i64>() {
-        Ok(seconds) => jiff::Timestamp::from_second(seconds),
-        Err(_) => text.trim().parse(),
-    };
-    let time = time.map_err(|error| format!("{error}; use the form 2027-01-31T14:00:00Z"))?;
-    Duration::try_from(time.as_duration()).map_err(|_| "it is before 1970".into())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::parse_stop_time_ms;
-
-    #[test]
-    fn rounds_stop_time_up_and_requires_an_offset() {
-        assert_eq!(parse_stop_time_ms("1970-01-01T01:00:02+01:00"), Ok(2999));
-        assert_eq!(parse_stop_time_ms("1970-01-01 00:00:02.0005Z"), Ok(2001));
-        assert_eq!(parse_stop_time_ms("2"), Ok(2999));
-        assert!(parse_stop_time_ms("2027-01-31T14:00:00").is_err());
-    }
 }

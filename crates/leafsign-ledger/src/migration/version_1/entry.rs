@@ -6,7 +6,6 @@ use std::ops::Range;
 use bytes::Bytes;
 use compact_str::CompactString;
 use leafsign_lms::KeyParams;
-use leafsign_protocol::operator::Receipt;
 use leafsign_protocol::{
     DecodeError, FencingToken, KeyId, LogPosition, Mark, ReplicaId, SessionId, TokenHash, TreeId,
     decode,
@@ -14,6 +13,7 @@ use leafsign_protocol::{
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
 
+use crate::migration::version_4_recovery::Receipt;
 use crate::state::TreeSlice;
 
 pub struct Entry {

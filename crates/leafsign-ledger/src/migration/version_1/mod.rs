@@ -16,7 +16,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use compact_str::CompactString;
-use leafsign_protocol::operator::Receipt;
 use leafsign_protocol::{Epoch, KeyId, LogPosition, Mark, SessionId, Slot, decode, encode};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -27,6 +26,7 @@ use self::entry::{Command, EpochCause, EpochStart, Members, SignerCommand, Tick}
 pub use self::key::Key;
 use self::sessions::Sessions;
 use crate::ReplicaError;
+use crate::migration::version_4_recovery::Receipt;
 use crate::state::{BlobKind, MICROS_PER_SECOND};
 use crate::storage::{Archive, StorageError};
 

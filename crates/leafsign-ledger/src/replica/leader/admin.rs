@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use leafsign_lms::KeyParams;
 use leafsign_protocol::admin::{AdminRequest, KeySpec, KeyUpdate, TeamUpdate};
 use leafsign_protocol::limits::{MAX_NAME_LEN, MAX_RATE, check_name};
-use leafsign_protocol::{DeviceProfile, Refusal, TeamId, TokenHash};
+use leafsign_protocol::{DeviceProfile, Refusal, Sectors, TeamId, TokenHash};
 
 use super::entry::{EntryBuilder, Event};
 use super::logins::{create_login_rule, decide_login, delete_login_rule};
@@ -17,8 +17,8 @@ use super::tokens::{create_token, revoke_token};
 use crate::replica::messages::KeyCreation;
 use crate::state::limits::{MAX_DESCRIPTION_BYTES, MAX_KEY_COUNT};
 use crate::state::{
-    ADMIN_TEAM_ID, AdminEvent, Answer, KeyIndex, KeyPolicy, LedgerState, NewKey, OperationKey,
-    Suspension, Team, TeamChange,
+    ADMIN_TEAM_ID, AdminEvent, Answer, Decision, KeyIndex, KeyPolicy, LedgerState, NewKey,
+    OperationKey, SectorState, Suspension, Team, TeamChange,
 };
 
 /// By default a key cannot be exhausted in fewer seconds than this.
@@ -142,7 +142,15 @@ pub(super) fn decide_key_creation(
         };
         let event = AdminEvent::CreateKey(new_key);
         refusals.record_new_rights(entry.get_state(), &event);
+        let state = entry.get_state();
+        let (key_index, has_sectors) =
+            (KeyIndex(state.keys.len() as u32), state.header.has_version_5());
+        let sectors = Sectors::for_new_key(spec.params, state.get_generation(), None)
+            .expect("check_key_request has checked recovery_leaves");
         entry.decide_change(*operation_id, Some(token_hash), (event, description));
+        if has_sectors {
+            entry.decide(Decision::SetSectors(vec![(key_index, SectorState::Accepted(sectors))]));
+        }
     }
     Answer::Admin { operation_id: *operation_id, result: result.map(drop), is_protective: false }
 }

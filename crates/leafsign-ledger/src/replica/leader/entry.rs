@@ -127,7 +127,7 @@ impl EntryBuilder {
     pub fn place_stores(&mut self, placement: StorePlacement) {
         let step = placement.pending_move.as_ref().map(|pending_move| pending_move.step);
         tracing::info!(
-            generation = placement.generation,
+            set_number = placement.set_number,
             ?step,
             "placing the record and the heads"
         );

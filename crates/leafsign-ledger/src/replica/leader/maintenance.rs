@@ -47,9 +47,13 @@ pub fn remove_expired_tokens(entry: &mut EntryBuilder) {
     }
 }
 
-/// Raises the cluster's version to one that every slot supports.
+/// Raises the cluster's version to one that every slot supports. It waits for each former store to be
+/// fenced, since a restore on one would reuse leaves of generation 0.
 pub fn raise_version(entry: &mut EntryBuilder, cluster_version: u32) {
-    if cluster_version > entry.get_state().header.cluster_version {
+    let state = entry.get_state();
+    if cluster_version > state.header.cluster_version
+        && state.stores.commands.unretired_urls.is_empty()
+    {
         tracing::info!(cluster_version, "raising the cluster's version");
         entry.decide(Decision::RaiseVersion { cluster_version });
     }

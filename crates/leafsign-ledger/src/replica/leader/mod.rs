@@ -26,6 +26,7 @@ mod revocations;
 mod routing;
 mod rule_index;
 mod sealing;
+mod sector_placement;
 mod sessions;
 mod signing;
 mod store_commands;
@@ -56,9 +57,9 @@ pub use self::revocations::REVOKED_CERTIFICATE;
 use self::revocations::Revocations;
 pub use self::routing::ClusterView;
 use self::sealing::Sealing;
-pub use self::sealing::Suspicion;
 use self::sessions::SessionMonitor;
 use self::store_commands::StoreCommands;
+pub use self::store_commands::{REMOVED_STORES_LOST, UNFINISHED_UPGRADE};
 use self::trees::TreeWork;
 use self::uploads::Uploads;
 use super::io::{Action, Now};
@@ -179,7 +180,7 @@ impl Leader {
             rule_index: Default::default(),
             revocations: Revocations::default(),
             certification: Certification::new(&state),
-            reserving: Reserving::new(&state, log, context.config.policy.reserved_seconds),
+            reserving: Reserving::new(&state, context.config.policy.reserved_seconds),
             store_commands: StoreCommands::default(),
             sessions: SessionMonitor::default(),
             key_sweep: KeySweep::default(),

@@ -33,7 +33,7 @@ pub fn prepare_destination(
         let stored = match object.find_content_since(read_sequence) {
             _ if object.has_failed_since(read_sequence) => Err(object.get_error()?.into()),
             Some(Content::Record(record)) => {
-                check_record(record, store_id, &used_ids, header, placement.generation)
+                check_record(record, store_id, &used_ids, header, placement.set_number)
             }
             Some(Content::Missing) => Ok(None),
             Some(_) => Err(object.get_error()?.into()),
@@ -67,7 +67,7 @@ fn check_record<'a>(
     store_id: u64,
     used_ids: &BTreeSet<u64>,
     header: &Header,
-    generation: u64,
+    set_number: u64,
 ) -> Result<Option<&'a Record>, String> {
     if record.store_id != store_id && used_ids.contains(&record.store_id) {
         Err("it holds the record of another URL of this move or of the current stores, so both URLs may \
@@ -77,7 +77,7 @@ fn check_record<'a>(
         Ok(None)
     } else if Some(record.origin) != header.origin {
         Err(format!("it holds the record of cluster {}", record.origin))
-    } else if record.owner > header.epoch || record.generation > generation {
+    } else if record.owner > header.epoch || record.set_number > set_number {
         Err("another history of this ledger has used it. Name another store; only if that history has \
              stopped permanently, empty this one"
             .into())

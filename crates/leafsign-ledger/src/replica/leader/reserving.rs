@@ -4,22 +4,17 @@
 //! majority of the stores holds it, an `Accept` raises the ceilings in the log.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use leafsign_protocol::TeamId;
 
 use super::Context;
 use super::certification::Certification;
 use super::entry::EntryBuilder;
-use crate::consensus::Log;
-use crate::replica::migration;
+use super::sector_placement::{SectorPlacement, accept_sectors};
 use crate::reservations::{
-    CreationRule, MoveStep, Record, RecordWrite, RecordedKey, SkippedRange, StoreLayout,
-    StorePlacement,
+    CreationRule, MoveStep, Record, RecordFormat, RecordWrite, RecordedKey, StorePlacement,
 };
-use crate::state::{
-    AcceptedMark, Answer, CeilingId, Decision, HEADS_VERSION, Key, KeyIndex, LedgerState, Origin,
-};
+use crate::state::{Answer, CeilingId, Decision, Key, KeyIndex, LedgerState, Origin, SectorState};
 use crate::work::AppliedSummary;
 
 /// A restore skips the reserve, which is between these fractions of a key's capacity.
@@ -34,10 +29,11 @@ pub(super) struct Reserving {
     is_write_due: bool,
     /// The stores' next sequence at this leader's first write.
     first_sequence: Option<u64>,
-    /// The keys, the ceilings and the lineage of the latest write.
+    /// The keys and the ceilings of the latest write.
     record: Record,
-    /// The index of this leader's first batch, until the lineage has a mark at or after it.
-    first_batch_index: Option<u64>,
+    sector_placement: SectorPlacement,
+    /// The keys in `record` whose sectors the next write's acceptance makes final.
+    placed_keys: BTreeSet<KeyIndex>,
     /// By key index; the record lacks the later keys.
     ceiling_ids: Vec<CeilingId>,
     /// The keys that have been used since the latest write began.
@@ -48,16 +44,12 @@ pub(super) struct Reserving {
     requested_counts: BTreeMap<KeyIndex, u64>,
     /// They wait for the next write.
     answers: Vec<(Origin, Answer)>,
-    /// Where the heads are, once every replica has one and supports the cluster version that needs it.
-    switch_layout: Option<StoreLayout>,
 }
 
 #[derive(Clone, Debug)]
 struct Write {
     record_write: RecordWrite,
-    started_at: Duration,
     placement: Option<StorePlacement>,
-    unretired_urls: Vec<String>,
     /// `None` once it is accepted.
     effects: Option<WriteEffects>,
 }
@@ -67,9 +59,7 @@ struct Write {
 struct WriteEffects {
     ceilings: BTreeMap<KeyIndex, u64>,
     answers: Vec<(Origin, Answer)>,
-    /// Only before heads.
-    mark: Option<AcceptedMark>,
-    switch_layout: Option<StoreLayout>,
+    placed_keys: BTreeSet<KeyIndex>,
 }
 
 pub fn get_max_reserve(key: &Key) -> u64 {
@@ -77,24 +67,21 @@ pub fn get_max_reserve(key: &Key) -> u64 {
 }
 
 impl Reserving {
-    pub fn new(state: &LedgerState, log: &Log, reserved_seconds: u64) -> Self {
-        let mut record = Record { keys: state.list_absent_keys().collect(), ..Record::default() };
-        let ranges = Vec::from_iter(list_election_ranges(log).filter(|_| state.header.has_heads()));
-        ranges.iter().for_each(|range| record.lineage.add_range(*range));
-        let range = ranges.last().filter(|range| range.ballot == log.get_last_ballot());
+    pub fn new(state: &LedgerState, reserved_seconds: u64) -> Self {
+        let record = Record { keys: state.list_absent_keys().collect(), ..Record::default() };
         Self {
             reserved_seconds,
             write: None,
             is_write_due: true,
             first_sequence: None,
             record,
-            first_batch_index: range.map(|_| log.get_next_index()),
+            sector_placement: SectorPlacement::default(),
+            placed_keys: BTreeSet::new(),
             ceiling_ids: Vec::new(),
             active_keys: BTreeSet::new(),
             waiting_ids: BTreeMap::new(),
             requested_counts: BTreeMap::new(),
             answers: Vec::new(),
-            switch_layout: None,
         }
     }
 
@@ -136,6 +123,7 @@ impl Reserving {
         if let Some(effects) = self.write.take().and_then(|write| write.effects) {
             self.active_keys.extend(effects.ceilings.into_keys());
             self.answers.extend(effects.answers);
+            self.placed_keys.extend(effects.placed_keys);
         }
         self.is_write_due = true;
     }
@@ -147,19 +135,19 @@ impl Reserving {
         certification: &mut Certification,
         context: &mut Context<'_>,
         refill_rule: CreationRule,
-        retired_ids: &BTreeSet<u64>,
     ) -> bool {
         let (now, summary) = (entry.get_now().monotonic, context.summary);
         let write = self.write.as_ref();
         if write.is_some_and(|write| write.placement.as_ref() != summary.placement.as_deref()) {
             self.restart_write();
         }
-        if self.first_batch_index.take_if(|index| *index < summary.get_applied_count()).is_some() {
-            summary.mark.into_iter().for_each(|mark| self.record.lineage.add_mark(mark));
+        let next_index = context.raft.get_log().get_next_index();
+        if self.sector_placement.advance_placement(entry, summary, next_index) {
+            self.ceiling_ids.clear();
             self.is_write_due = true;
         }
-        if self.is_write_due(now, entry.get_state(), summary) {
-            self.start_write(now, entry.get_state(), refill_rule, retired_ids, context);
+        if self.is_write_due(entry.get_state(), summary) {
+            self.start_write(entry.get_state(), refill_rule, context);
         }
         let Some(Write { record_write, effects, .. }) = &mut self.write else { return false };
         let objects = context.stores.get_objects();
@@ -168,22 +156,7 @@ impl Reserving {
             return false;
         };
         Self::accept_write(entry, certification, context, effects);
-        self.log_skipped_ranges(entry);
         true
-    }
-
-    fn log_skipped_ranges(&self, entry: &mut EntryBuilder) {
-        let state = entry.get_state();
-        let ranges = self.record.lineage.list_additional_ranges(&state.recovery.lineage);
-        if state.header.has_version_4() && !ranges.is_empty() {
-            entry.decide(Decision::RecordSkippedRanges(ranges));
-        }
-    }
-
-    pub fn allow_switch_to_heads(&mut self, state: &LedgerState, layout: Option<StoreLayout>) {
-        let layout = layout.filter(|_| !state.header.has_heads());
-        self.is_write_due |= layout.is_some() && self.switch_layout.is_none();
-        self.switch_layout = layout;
     }
 
     /// Answers once the stores know every key, so that a restore can name the ones that it lacks.
@@ -239,21 +212,11 @@ impl Reserving {
             .min(leaves.get_paced_end(state.header.clock.elapsed_us))
     }
 
-    fn is_write_due(
-        &mut self,
-        now: Duration,
-        state: &LedgerState,
-        summary: &AppliedSummary,
-    ) -> bool {
-        match &self.write {
-            Some(write) if write.effects.is_some() => return false,
-            Some(write) if !state.header.has_heads() => {
-                self.is_write_due |= now >= write.started_at + migration::MARK_INTERVAL;
-            }
-            Some(write) => {
-                self.is_write_due |= write.unretired_urls != summary.store_commands.unretired_urls;
-            }
-            None => {}
+    fn is_write_due(&mut self, state: &LedgerState, summary: &AppliedSummary) -> bool {
+        if self.write.as_ref().is_some_and(|write| write.effects.is_some())
+            || matches!(self.sector_placement, SectorPlacement::Committing(_))
+        {
+            return false;
         }
         for key_index in Vec::from_iter(self.waiting_ids.keys().copied()) {
             self.check_reserve(state, summary, key_index);
@@ -266,10 +229,8 @@ impl Reserving {
 
     fn start_write(
         &mut self,
-        now: Duration,
         state: &LedgerState,
         refill_rule: CreationRule,
-        retired_ids: &BTreeSet<u64>,
         context: &mut Context<'_>,
     ) {
         let (summary, header) = (context.summary, state.header);
@@ -279,36 +240,27 @@ impl Reserving {
         let answers = std::mem::take(&mut self.answers);
         let mut effects = WriteEffects { answers, ..WriteEffects::default() };
         self.add_new_keys(state);
-        // A move takes it to the next stores.
-        for (_, stored) in context.stores.list_valid_records() {
-            self.record.lineage.merge(&stored.lineage);
-        }
+        effects.placed_keys = std::mem::take(&mut self.placed_keys);
         // Between the two sets of stores, no ceiling rises.
         if matches!(step, None | Some(MoveStep::MovingHeads)) {
             effects.ceilings = self.raise_recorded_ceilings(state, summary);
         }
-        let mut record = Record {
+        let record = Record {
             origin: header.origin.expect("an epoch is committed"),
             owner: header.epoch,
             lost_epoch: header.stores_lost_epoch,
-            generation: placement.map_or(0, |placement| placement.generation),
+            set_number: placement.map_or(0, |placement| placement.set_number),
             successor_urls: pending_move
                 .filter(|_| step == Some(MoveStep::Retiring))
                 .map(|pending_move| pending_move.destination.record_urls.clone()),
             head_urls: placement.map(|it| it.layout.head_urls.clone()).unwrap_or_default(),
-            known_urls: placement
-                .map(|it| summary.store_commands.list_known_urls(&it.layout))
-                .unwrap_or_default(),
+            format: RecordFormat::from_cluster_version(summary.header.cluster_version),
+            lost_mark: state.recovery.lost_mark,
             ..self.record.clone()
         };
-        if !header.has_heads() {
-            effects.switch_layout.clone_from(&self.switch_layout);
-            effects.mark = Some(migration::add_mark(&mut record, summary));
-            record.is_format_1 = effects.switch_layout.is_none();
-        }
         let next_sequence = context.stores.get_objects().get_next_sequence();
         let creation_rule = match step {
-            // A store of both sets has no placeholder, and release 0.3.0 writes none.
+            // A store of both sets has no placeholder.
             Some(MoveStep::Filling) => CreationRule::AfterOtherStores(next_sequence),
             _ => refill_rule,
         };
@@ -318,23 +270,20 @@ impl Reserving {
             record,
             creation_rule,
             min_sequence,
-        )
-        .with_retired_ids(retired_ids.clone());
+        );
         self.is_write_due = false;
-        self.write = Some(Write {
-            record_write,
-            started_at: now,
-            placement: placement.cloned(),
-            unretired_urls: summary.store_commands.unretired_urls.clone(),
-            effects: Some(effects),
-        });
+        self.write =
+            Some(Write { record_write, placement: placement.cloned(), effects: Some(effects) });
     }
 
     fn add_new_keys(&mut self, state: &LedgerState) {
-        let Self { record, ceiling_ids, active_keys, .. } = self;
+        let Self { record, ceiling_ids, active_keys, placed_keys, .. } = self;
         let new_keys = state.list_keys().skip(ceiling_ids.len());
         let new_keys = Vec::from_iter(new_keys.map(|(key_index, key)| {
-            let recorded_key = key.identity.to_recorded_key(key.leaves.ceiling);
+            let recorded_key = key.to_recorded_key(state.header.epoch);
+            if let SectorState::Placed(_) = key.sectors {
+                placed_keys.insert(key_index);
+            }
             ceiling_ids.push(recorded_key.id);
             active_keys.insert(key_index);
             recorded_key
@@ -370,35 +319,21 @@ impl Reserving {
         context: &Context<'_>,
         effects: WriteEffects,
     ) {
-        let WriteEffects { ceilings, answers, mark, switch_layout } = effects;
-        if !ceilings.is_empty() || mark.is_some() {
-            let entry_index = context.raft.get_log().get_next_index();
-            for key_index in ceilings.keys().copied() {
-                let earlier_ceiling = entry.get_state().get_key(key_index).leaves.ceiling;
-                certification.add_raise(key_index, entry_index, earlier_ceiling);
-            }
-            let mark = mark.unwrap_or(entry.get_state().header.accepted);
+        let WriteEffects { mut ceilings, answers, placed_keys } = effects;
+        let entry_index = context.raft.get_log().get_next_index();
+        for (key_index, ceiling) in &mut ceilings {
+            let leaves = &entry.get_state().get_key(*key_index).leaves;
+            // The key can have got its sectors since the write began.
+            *ceiling = leaves.get_sector_end().min(*ceiling);
+            certification.add_raise(*key_index, entry_index, leaves.ceiling);
+        }
+        if !ceilings.is_empty() {
+            let mark = entry.get_state().header.accepted;
             entry.decide(Decision::Accept { mark, ceilings: Vec::from_iter(ceilings) });
         }
+        accept_sectors(entry, placed_keys);
         answers.into_iter().for_each(|(origin, answer)| entry.answer(origin, answer));
-        if let Some(layout) = switch_layout {
-            tracing::info!("the stores now refuse release 0.2.0; raising the cluster's version");
-            entry.decide(Decision::RaiseVersion { cluster_version: HEADS_VERSION });
-            entry.place_stores(StorePlacement { layout, ..StorePlacement::default() });
-        }
     }
-}
-
-/// Returns what each election in `log` skips, since an earlier leader may have failed before its write.
-/// That holds once an entry of the last ballot is committed, which every write of the record waits for.
-fn list_election_ranges(log: &Log) -> impl Iterator<Item = SkippedRange> {
-    log.iter_from(log.get_first_index()).filter_map(|entry| {
-        let ballot = entry.mark.position.ballot();
-        let previous = log.get_mark_before(entry.mark.position.index)?.position;
-        (previous.ballot() != ballot && previous.term.epoch == ballot.term.epoch).then_some(
-            SkippedRange { ballot, previous, allows_other_histories: false, passed_from: None },
-        )
-    })
 }
 
 /// Returns how many more of a team's requests for a key the limits of `choose_leaf` admit.

@@ -10,7 +10,7 @@ use leafsign_protocol::operator::AdminTokenChange;
 use leafsign_protocol::signer::{SignerCommand, TreeJob, TreeJobId};
 use leafsign_protocol::{SessionId, Slot, TreeId};
 
-use super::sealing::Suspicion;
+use super::store_commands::REMOVED_STORES_LOST;
 use super::uploads::Subject;
 use super::{
     Context, Leader, MAX_UNAPPLIED_BYTES, admin, maintenance, store_commands, tokens, trees,
@@ -70,15 +70,9 @@ impl Leader {
             return;
         }
         let (entry, commands) = (&mut self.entry, &mut self.store_commands);
-        if commands.retire_records(entry, context)
-            && self.reserving.advance_write(
-                entry,
-                &mut self.certification,
-                context,
-                commands.get_refill_rule(),
-                commands.get_retired_ids(),
-            )
-        {
+        commands.fence_former_stores(entry, context);
+        let refill_rule = commands.get_refill_rule();
+        if self.reserving.advance_write(entry, &mut self.certification, context, refill_rule) {
             store_commands::finish_record_step(entry, summary);
         }
         self.store_commands.advance_command(entry, &mut self.reserving, context);
@@ -118,8 +112,8 @@ impl Leader {
     }
 
     /// Stops deciding.
-    pub fn suspect_rollback(&mut self, suspicion: Suspicion) {
-        self.sealing.suspect_rollback(self.entry.get_state(), suspicion);
+    pub fn suspect_rollback(&mut self, seal: Seal) {
+        self.sealing.suspect_rollback(self.entry.get_state(), seal);
     }
 
     pub fn record_foreign_store(&mut self, seal: Seal) {
@@ -218,15 +212,18 @@ impl Leader {
             {
                 store_commands::refuse_outdated_command(entry, origin)
             }
-            Request::ChangeStores { destination: None, are_stores_lost, .. } => self
-                .store_commands
-                .request_refill(entry, &mut self.reserving, context, origin, are_stores_lost),
-            Request::RetireStore { url, .. } => {
-                self.store_commands.request_retirement(entry, context, origin, url)
+            Request::ChangeStores { are_stores_lost: true, .. } | Request::RetireStore { .. } => {
+                store_commands::refuse_command(entry, origin, REMOVED_STORES_LOST)
             }
-            Request::ChangeStores { destination: Some(destination), are_stores_lost, .. } => self
-                .store_commands
-                .request_move(entry, context, origin, destination, are_stores_lost),
+            Request::ChangeStores { destination: None, .. } => {
+                self.store_commands.request_refill(entry, &mut self.reserving, context, origin)
+            }
+            Request::ChangeStores { destination: Some(destination), .. } => {
+                self.store_commands.request_move(entry, context, origin, destination)
+            }
+            Request::DeclareStoreDestroyed { url, .. } => {
+                self.store_commands.declare_store_destroyed(entry, origin, &url)
+            }
         }
     }
 

@@ -227,7 +227,7 @@ impl Leader {
         let allowed_count =
             key.leaves.get_paced_end(self.entry.get_state().header.clock.elapsed_us)
                 - key.leaves.frontier;
-        let is_paced = allowed_count < key.leaves.capacity - key.leaves.frontier;
+        let is_paced = allowed_count < key.leaves.get_sector_end() - key.leaves.frontier;
         match self.reserving.add_waiting(item.key_index, item.team_id, id, allowed_count) {
             false if is_paced => Verdict::Refuse(Box::new(Refusal::KeyRateExceeded {
                 max_rate: key.leaves.pacing.rate,

@@ -1,8 +1,7 @@
-//! The operator's commands on the stores: a refill, a move to other stores, and a retirement (S9).
+//! The operator's commands on the stores: a refill, and a move to other stores (S9).
 //!
 //! A move is a state machine in the log, so any leader continues it. See [`MoveStep`].
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use leafsign_protocol::{Slot, is_mutant};
@@ -11,23 +10,28 @@ use super::Context;
 use super::entry::EntryBuilder;
 use super::move_destination::prepare_destination;
 use super::reserving::Reserving;
+use crate::migration::former_stores::{FenceContext, FormerStores};
 use crate::reservations::{
-    Content, CreationRule, MoveStep, ObjectAddress, ObjectName, RecordSet, Retirement,
-    RetirementContext, StoreCommandState, StoreLayout, StoreMove, StorePlacement, compute_store_id,
-    compute_store_ids, resolve_url,
+    CreationRule, MoveStep, RecordSet, StoreCommandState, StoreLayout, StoreMove, StorePlacement,
+    compute_store_id, compute_store_ids,
 };
 use crate::state::{Answer, Decision, LedgerState, Origin};
 use crate::timing::OPERATOR_TIMEOUT;
 use crate::work::AppliedSummary;
 
-pub const UNFINISHED_UPGRADE: &str = "the stores can move only once every replica runs this release. Before you finish the upgrade, \
+pub const UNFINISHED_UPGRADE: &str = "the stores can change only from cluster version 5 on. Before you finish the upgrade, \
     read the warnings of `leafsign cluster status`: while a replica does not vote, the restart of another one can seal the ledger";
+pub const REMOVED_STORES_LOST: &str = "forced moves, forced refills and `retire-store` were removed. If most stores are lost, \
+    run `leafsign recover --restored --stores-lost --generation N`";
+const NO_RECORD_MAJORITY: &str = "a majority of the current stores must answer with the record. Repair them. Only if \
+    their records are lost permanently, stop every node, start the replicas with empty stores in `reservation_stores`, \
+    and run `leafsign recover --restored --stores-lost --generation N`";
 
 /// The command that waits for the stores. A new one replaces it.
 #[derive(Clone, Debug, Default)]
 pub(super) struct StoreCommands {
     running: Option<StoreCommand>,
-    retirement: Retirement,
+    former_stores: FormerStores,
 }
 
 #[derive(Clone, Debug)]
@@ -46,11 +50,6 @@ enum CommandKind {
     Move {
         destination: StoreLayout,
         records: RecordSet,
-        are_stores_lost: bool,
-    },
-    /// See [`log_unretired_url`].
-    Retirement {
-        url: String,
     },
 }
 
@@ -61,12 +60,12 @@ impl StoreCommands {
         reserving: &mut Reserving,
         context: &mut Context<'_>,
         origin: Origin,
-        are_stores_lost: bool,
     ) {
-        if !(context.stores.has_valid_majority() || are_stores_lost) {
-            let cause = "most stores have no record, so nothing shows that no other copy of this ledger has run \
-                 since they were lost. If none has, pass --stores-lost";
-            return refuse_command(entry, origin, cause);
+        if !entry.get_state().header.has_version_5() {
+            return refuse_command(entry, origin, UNFINISHED_UPGRADE);
+        }
+        if !context.stores.has_valid_majority() {
+            return refuse_command(entry, origin, NO_RECORD_MAJORITY);
         }
         self.start_command(entry, context, origin, CommandKind::Refill);
         reserving.restart_write();
@@ -78,44 +77,36 @@ impl StoreCommands {
         context: &mut Context<'_>,
         origin: Origin,
         destination: StoreLayout,
-        are_stores_lost: bool,
     ) {
-        let Some(placement) = entry.get_state().stores.placement.clone() else {
-            return refuse_command(entry, origin, UNFINISHED_UPGRADE);
-        };
-        let pending_move = placement.pending_move.as_ref();
-        let goal = placement.get_final_layout();
-        let is_retiring = pending_move.is_some_and(|pending| pending.step == MoveStep::Retiring);
-        if goal.is_equivalent(&destination) && !(are_stores_lost && is_retiring) {
+        let state = entry.get_state();
+        let placement = state.stores.placement.clone().expect("an epoch has placed the stores");
+        if placement.get_final_layout().is_equivalent(&destination) {
             return answer_command(entry, origin, Ok(()));
         }
-        if are_stores_lost && !entry.get_state().header.has_version_4() {
+        if !state.header.has_version_5() {
             return refuse_command(entry, origin, UNFINISHED_UPGRADE);
         }
-        let is_between_sets =
-            pending_move.is_some_and(|pending| pending.step != MoveStep::MovingHeads);
-        if !are_stores_lost && (is_between_sets || !context.stores.has_valid_majority()) {
-            let cause = "a majority of the current stores must hold the record, so that it can be retired. Repair \
-                 them. Only if they are gone permanently, and no other copy of this ledger runs, pass --stores-lost";
+        if !state.stores.commands.unretired_urls.is_empty() {
+            let cause = "a former store is not fenced yet; `leafsign cluster status` lists it";
             return refuse_command(entry, origin, cause);
         }
+        if placement.find_head_layout().is_none() || !context.stores.has_valid_majority() {
+            return refuse_command(entry, origin, NO_RECORD_MAJORITY);
+        }
         let records = RecordSet::new(&destination.record_urls);
-        self.start_command(
-            entry,
-            context,
-            origin,
-            CommandKind::Move { destination, records, are_stores_lost },
-        );
+        self.start_command(entry, context, origin, CommandKind::Move { destination, records });
     }
 
-    pub fn request_retirement(
-        &mut self,
-        entry: &EntryBuilder,
-        context: &mut Context<'_>,
-        origin: Origin,
-        url: String,
-    ) {
-        self.start_command(entry, context, origin, CommandKind::Retirement { url });
+    /// Removes the store at `url` from the former ones, on the operator's assertion.
+    pub fn declare_store_destroyed(&mut self, entry: &mut EntryBuilder, origin: Origin, url: &str) {
+        let (stores, store_id) = (&entry.get_state().stores, compute_store_id(url));
+        if !compute_store_ids(&stores.commands.unretired_urls).contains(&store_id) {
+            let cause = "it is not among the former stores that `leafsign cluster status` lists";
+            return refuse_command(entry, origin, cause);
+        }
+        self.former_stores.finish_store(url);
+        update_state(entry, |it| it.unretired_urls.retain(|url| compute_store_id(url) != store_id));
+        answer_command(entry, origin, Ok(()));
     }
 
     pub fn get_refill_rule(&self) -> CreationRule {
@@ -137,13 +128,9 @@ impl StoreCommands {
         let result = match &command.kind {
             _ if entry.get_now().monotonic > command.deadline => return reserving.restart_write(),
             CommandKind::Refill => reserving.is_complete().then_some(Ok(())),
-            CommandKind::Retirement { url } => {
-                log_unretired_url(entry, context, url, command.read_sequence)
-            }
-            CommandKind::Move { destination, records, are_stores_lost } => {
+            CommandKind::Move { destination, records } => {
                 let result = prepare_destination(entry, context, records, command.read_sequence);
-                result
-                    .map(|result| result.map(|()| start_move(entry, destination, *are_stores_lost)))
+                result.map(|result| result.map(|()| start_move(entry, destination)))
             }
         };
         match result {
@@ -152,65 +139,27 @@ impl StoreCommands {
         }
     }
 
-    /// Advances the [`Retirement`], and returns whether the record may be written: the stores of a
-    /// forced move or of a cold start are used only once each store that it left is retired or has failed.
-    pub fn retire_records(&mut self, entry: &mut EntryBuilder, context: &mut Context<'_>) -> bool {
+    /// Fences the stores that an earlier release has left, and removes each fenced one from the log.
+    pub fn fence_former_stores(&mut self, entry: &mut EntryBuilder, context: &mut Context<'_>) {
         let AppliedSummary { header, placement, store_commands, .. } = context.summary;
-        let Some((placement, origin)) = placement.as_ref().zip(header.origin) else { return true };
-        let (retirement, mut unlogged_urls) = (&mut self.retirement, Vec::new());
-        retirement.select_generation(placement.generation);
-        let (now, objects) = (entry.get_now().monotonic, context.stores.get_objects());
         let logged_urls = &store_commands.unretired_urls;
-        let (ballot, lost_epoch) = (context.raft.get_vote(), header.stores_lost_epoch);
-        let applied = RetirementContext { placement, origin, ballot, lost_epoch, logged_urls };
-        let mut is_settled = true;
-        let resolve = |url| resolve_url(url, &context.config.reservation_stores);
-        for url in BTreeSet::from_iter(logged_urls.iter().map(String::as_str).map(resolve)) {
-            let address = ObjectAddress { name: ObjectName::Record, url: url.into() };
-            // The records in use are read below, between moves.
-            let object =
-                objects.find_object(&address).filter(|_| !placement.layout.has_record_store(url));
-            let urls = retirement.list_unlogged_urls(object, applied);
-            if !urls.is_empty() {
-                unlogged_urls.extend(urls);
-            } else if retirement.retire_record(now, objects, url, applied) {
-                // A forced move that is not applied yet may have left this store.
-                if entry.get_state().stores.placement.as_ref() == Some(placement) {
-                    let store_id = compute_store_id(url);
-                    update_state(entry, |state| {
-                        state.unretired_urls.retain(|url| compute_store_id(url) != store_id)
-                    });
-                }
-            } else {
-                is_settled &= retirement.has_failed(url);
-            }
-        }
-        // A restore can finish a pending move from the old records, but not from placeholders.
-        if header.has_version_4()
-            && placement.pending_move.is_none()
-            && !is_mutant!(SkipsRetirement)
+        let Some((placement, origin)) = placement.as_ref().zip(header.origin) else { return };
+        if logged_urls.is_empty()
+            || *logged_urls != entry.get_state().stores.commands.unretired_urls
         {
-            for object in context.stores.list_record_objects() {
-                let object = Some(object);
-                unlogged_urls.extend(retirement.list_unlogged_urls(object, applied));
-            }
+            return;
         }
-        unlogged_urls.retain(|url| !retirement.get_retired_ids().contains(&compute_store_id(url)));
-        if !unlogged_urls.is_empty() {
-            is_settled = false;
-            update_state(entry, |state| {
-                state.unretired_urls.extend(unlogged_urls);
-                state.enter_stores(&placement.layout);
-            });
-        }
-        retirement.has_settled |= is_settled;
-        let is_filling =
-            placement.pending_move.as_ref().is_some_and(|it| it.step == MoveStep::Filling);
-        retirement.has_settled || !(is_filling || context.raft.get_vote().term.number == 0)
-    }
-
-    pub fn get_retired_ids(&self) -> &BTreeSet<u64> {
-        self.retirement.get_retired_ids()
+        let applied = FenceContext {
+            placement,
+            origin,
+            ballot: context.raft.get_vote(),
+            lost_epoch: header.stores_lost_epoch,
+            logged_urls,
+            configured_urls: &context.config.reservation_stores,
+        };
+        let (now, objects) = (entry.get_now().monotonic, context.stores.get_objects());
+        let urls = self.former_stores.advance_fences(now, objects, applied);
+        update_state(entry, |state| state.unretired_urls = urls);
     }
 
     fn start_command(
@@ -226,56 +175,12 @@ impl StoreCommands {
     }
 }
 
-/// Logs `url` as unretired once it has returned this cluster's record, so a wrong URL replaces no
-/// working one. The URL of a listed store that is empty is only added, since its record can return.
-/// Returns `None` until a read from `min_sequence` on has ended.
-fn log_unretired_url(
-    entry: &mut EntryBuilder,
-    context: &mut Context<'_>,
-    url: &str,
-    min_sequence: u64,
-) -> Option<Result<(), String>> {
-    let (state, store_id) = (entry.get_state(), compute_store_id(url));
-    let placement = state.stores.placement.as_deref()?;
-    let has_store = |urls: &[String]| compute_store_ids(urls).contains(&store_id);
-    if has_store(&placement.layout.record_urls) {
-        return Some(Err(format!("the ledger uses the store {url}")));
-    }
-    let is_listed = has_store(&state.stores.commands.unretired_urls);
-    // A restore can finish a pending move from the old records, but not from placeholders.
-    if placement.pending_move.is_some() && !is_listed {
-        return Some(Err(format!("the unfinished move may need the store {url}; finish it first")));
-    }
-    let address = ObjectAddress { name: ObjectName::Record, url: url.into() };
-    let (now, objects) = (entry.get_now().monotonic, context.stores.get_objects());
-    let object = objects.refresh_object(now, &address, min_sequence, Duration::MAX);
-    let cause = match object.find_content_since(min_sequence) {
-        Some(Content::Record(stored))
-            if (Some(stored.origin), stored.store_id) == (state.header.origin, store_id) =>
-        {
-            update_state(entry, |state| state.replace_urls(&[url.to_owned()]));
-            return Some(Ok(()));
-        }
-        Some(Content::Missing) if is_listed => {
-            update_state(entry, |state| {
-                state.unretired_urls.retain(|logged_url| logged_url != url);
-                state.unretired_urls.push(url.to_owned());
-            });
-            return Some(Ok(()));
-        }
-        Some(_) => "it holds no record that this cluster wrote there",
-        None => object.get_error().filter(|_| object.has_failed_since(min_sequence))?,
-    };
-    Some(Err(format!("cannot retire {url}: {cause}")))
-}
-
 /// Logs each configured URL that differs from the logged URL of the same store, once it has returned
-/// a valid record. A recovery on other stores has only the logged URL with which to retire that store.
+/// a valid record. After a move, a replica whose configuration lacks that store has only the logged URL.
 pub fn record_changed_urls(entry: &mut EntryBuilder, context: &Context<'_>) {
     let state = entry.get_state();
     let Some(placement) = state.stores.placement.as_deref() else { return };
-    // An earlier release may not know every URL parameter.
-    if !state.header.has_version_4() || placement.pending_move.is_some() {
+    if placement.pending_move.is_some() {
         return;
     }
     let changed_stores =
@@ -334,15 +239,12 @@ pub fn refuse_command(entry: &mut EntryBuilder, origin: Origin, cause: &str) {
 
 /// Refuses a command that may be the copy of an answered one, from a memory snapshot.
 pub fn refuse_outdated_command(entry: &mut EntryBuilder, origin: Origin) {
-    let cause =
-        "an upgrade or another command on the stores has finished meanwhile; run this one again";
+    let cause = "another command on the stores has finished meanwhile; run this one again";
     entry.answer(origin, Answer::Operator(Err(cause.into())));
 }
 
 fn answer_command(entry: &mut EntryBuilder, origin: Origin, result: Result<(), String>) {
-    if entry.get_state().header.has_version_4() {
-        update_state(entry, |state| state.answered_count += 1);
-    }
+    update_state(entry, |state| state.answered_count += 1);
     entry.answer(origin, Answer::Operator(result));
 }
 
@@ -355,12 +257,9 @@ fn update_state(entry: &mut EntryBuilder, update: impl FnOnce(&mut StoreCommandS
     }
 }
 
-fn start_move(entry: &mut EntryBuilder, destination: &StoreLayout, are_stores_lost: bool) {
+fn start_move(entry: &mut EntryBuilder, destination: &StoreLayout) {
     let placement = entry.get_state().stores.placement.as_deref().cloned().unwrap_or_default();
-    if are_stores_lost && !is_mutant!(SkipsRetirement) {
-        update_state(entry, |state| state.leave_stores(&placement));
-    }
-    if are_stores_lost || is_mutant!(SkipsRetirement) {
+    if is_mutant!(SkipsRetirement) {
         return start_filling(entry, placement, destination.clone());
     }
     let pending_move = StoreMove { destination: destination.clone(), step: MoveStep::Retiring };
@@ -372,15 +271,8 @@ fn start_filling(
     mut placement: StorePlacement,
     destination: StoreLayout,
 ) {
-    if entry.get_state().header.has_version_4() {
-        // A history that this log does not name can have left its heads there.
-        update_state(entry, |state| {
-            state.replace_urls(&destination.record_urls);
-            state.enter_stores(&destination)
-        });
-    }
     placement.layout.record_urls.clone_from(&destination.record_urls);
-    placement.generation += 1;
+    placement.set_number += 1;
     placement.pending_move = Some(StoreMove { destination, step: MoveStep::Filling });
     entry.place_stores(placement);
 }

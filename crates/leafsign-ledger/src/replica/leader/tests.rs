@@ -54,7 +54,6 @@ impl Harness {
             sessions: state.sessions.clone(),
             rates: Default::default(),
             placement: None,
-            timeline: Default::default(),
             revocations: Default::default(),
             store_commands: Default::default(),
             unanchored_archive_len: 0,

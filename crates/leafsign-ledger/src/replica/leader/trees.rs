@@ -251,7 +251,7 @@ fn list_unbuilt_trees(
     let lookahead = (tree_len + rate * BUILD_AHEAD_SECONDS)
         .max(MIN_BUILD_AHEAD_LEAVES)
         .min(MAX_TREES_AHEAD * tree_len);
-    let end = (frontier + lookahead + 1).min(key.leaves.capacity).div_ceil(tree_len);
+    let end = (frontier + lookahead + 1).min(key.leaves.get_sector_end()).div_ceil(tree_len);
     // Saturated signers build about as fast as they sign, and a tree is usable only as a whole. So
     // they must stay one tree ahead.
     let lead = rate * LEAD_SECONDS;

@@ -9,12 +9,11 @@ use std::time::Duration;
 use leafsign_protocol::{Ballot, Epoch, ReplicaId, Slot, Term};
 
 use super::head_claim::SlotHeads;
-use super::inheritance::{Inheritance, replace_earlier_record};
 use super::report::{StoresReport, classify_for_claim};
 use crate::consensus::is_majority;
 use crate::reservations::{
-    Content, Head, HeadSearch, MoveStep, ObjectAddress, Objects, Record, RecordSet, RecordState,
-    StoreLayout, StorePlacement, compute_store_id, resolve_url,
+    Content, Head, HeadSearch, ObjectAddress, Objects, Record, RecordSet, RecordState, StoreLayout,
+    compute_store_id, resolve_url,
 };
 
 /// The configured stores, as a cold start reads and writes them.
@@ -28,25 +27,6 @@ pub struct ClaimedStores {
     replaced: BTreeMap<u64, Content>,
     /// Whether a slot is unavailable while the previous store of its head fails.
     pub needs_previous_stores: bool,
-    pub unfinished_move: Option<UnfinishedMove>,
-}
-
-/// The log's move to the configured stores, which a refill finishes.
-#[derive(Clone, Debug)]
-pub struct UnfinishedMove {
-    pub epoch: Epoch,
-    pub placement: StorePlacement,
-}
-
-impl UnfinishedMove {
-    /// Returns whether the move's fill would overwrite `content`.
-    fn replaces_record(&self, content: &Content, origin: Option<Epoch>) -> bool {
-        let StorePlacement { generation, pending_move, .. } = &self.placement;
-        let is_retiring = pending_move.as_ref().is_some_and(|it| it.step == MoveStep::Retiring);
-        matches!(content, Content::Record(record) if Some(record.origin) == origin
-            && record.owner <= self.epoch
-            && record.generation < generation + u64::from(is_retiring))
-    }
 }
 
 /// What a cold start writes.
@@ -55,8 +35,6 @@ pub struct Claim {
     pub vote: Ballot,
     /// Its keys are merged into each record, and its other fields replace the record's.
     pub record: Record,
-    /// See [`StoresReport::inherited_record`].
-    pub inherited_record: Option<Record>,
     /// Whether a store without a record gets one.
     pub creates_records: bool,
     /// Whether every head and every record must be claimed, and not only those that answer.
@@ -104,7 +82,6 @@ impl ClaimedStores {
             heads: slots.map(|slot| layout.get_head_address(slot)).collect(),
             replaced: BTreeMap::new(),
             needs_previous_stores: false,
-            unfinished_move: None,
         }
     }
 
@@ -119,9 +96,8 @@ impl ClaimedStores {
         let mut is_read = true;
         let slot_heads = self.locate_heads(objects, None, min_sequence);
         let head_records = slot_heads.iter().flat_map(|heads| self.list_head_records(heads));
-        let previous_records = self.list_previous_records(objects);
         let records = self.records.list_stores().map(|(_, address)| address);
-        for address in records.chain(head_records).chain(&previous_records) {
+        for address in records.chain(head_records) {
             let object = objects.refresh_object(now, address, min_sequence, max_age);
             is_read &=
                 object.find_content_since(min_sequence).is_some() || object.get_error().is_some();
@@ -144,39 +120,29 @@ impl ClaimedStores {
         let find_content = |address: &ObjectAddress| {
             objects.find_object(address)?.find_content_since(min_sequence)
         };
-        let inheritance = self.create_inheritance(origin, find_content).filter(|_| claim.is_none());
-        let inherited_record = inheritance.and_then(|inheritance| inheritance.find_record());
-        let records =
-            Vec::from_iter(self.records.list_stores().filter_map(|(store_id, address)| {
-                let content = find_content(address)?;
-                let content = match claim {
-                    Some(claim) if is_claimed(content, claim) => {
-                        self.replaced.get(&store_id)?.clone()
-                    }
-                    Some(_) => return None,
-                    None => replace_earlier_record(store_id, content, inherited_record.as_ref()),
-                };
-                let is_unfilled = self
-                    .unfinished_move
-                    .as_ref()
-                    .is_some_and(|it| it.replaces_record(&content, origin));
-                Some((store_id, if is_unfilled { Content::Missing } else { content }))
-            }));
-        let previous_records = self.list_previous_records(objects);
+        let records = self.records.list_stores().filter_map(|(store_id, address)| {
+            let content = find_content(address)?;
+            match claim {
+                Some(claim) if is_claimed(content, claim) => {
+                    Some((store_id, self.replaced.get(&store_id)?))
+                }
+                Some(_) => None,
+                None => Some((store_id, content)),
+            }
+        });
         let slot_heads = self.locate_heads(objects, origin, min_sequence);
         let head_records = slot_heads.iter().flat_map(|heads| self.list_head_records(heads));
         let addresses = self.records.list_stores().map(|(_, address)| address).chain(head_records);
-        let own_records =
-            addresses.chain(&previous_records).filter_map(|address| match find_content(address)? {
-                Content::Record(record)
-                    if Some(record.origin) == origin
-                        && record.store_id == compute_store_id(&address.url) =>
-                {
-                    Some(record)
-                }
-                _ => None,
-            });
-        let latest_record = own_records.max_by_key(|record| record.generation).cloned();
+        let own_records = addresses.filter_map(|address| match find_content(address)? {
+            Content::Record(record)
+                if Some(record.origin) == origin
+                    && record.store_id == compute_store_id(&address.url) =>
+            {
+                Some(record)
+            }
+            _ => None,
+        });
+        let latest_record = own_records.max_by_key(|record| record.set_number).cloned();
         // A head outside the configured stores counts only with the record beside it.
         let heads = slot_heads.iter().filter(|heads| {
             self.list_head_records(heads).all(|address| find_content(address).is_some())
@@ -184,17 +150,9 @@ impl ClaimedStores {
         let heads = heads.filter_map(|heads| heads.find_head()).filter(|head| {
             claim.is_none_or(|claim| head.is_some_and(|head| head.vote == claim.vote))
         });
-        let report =
-            StoresReport::new(&self.records, origin, records.iter().map(|(id, it)| (*id, it)));
-        let generation = claim.map(|claim| claim.record.generation).or(report.generation);
-        StoresReport {
-            heads: heads.collect(),
-            unreachable_head_count: slot_heads.iter().filter(|it| it.is_source_unreachable).count(),
-            generation,
-            latest_record,
-            inherited_record,
-            ..report
-        }
+        let report = StoresReport::new(&self.records, origin, records);
+        let set_number = claim.map(|claim| claim.record.set_number).or(report.set_number);
+        StoresReport { heads: heads.collect(), set_number, latest_record, ..report }
     }
 
     /// Returns the ballot under which `slot` leads `epoch`. If its head cannot be read or written, the
@@ -250,11 +208,10 @@ impl ClaimedStores {
                 addresses.push(Some(address));
                 continue;
             };
-            let content =
-                replace_earlier_record(store_id, content, claim.inherited_record.as_ref());
+            let content = content.clone();
             let origin = Some(value.origin).filter(|_| !is_bootstrap);
             let state =
-                classify_for_claim(&self.records, store_id, &content, origin, value.generation);
+                classify_for_claim(&self.records, store_id, &content, origin, value.set_number);
             let stored = match (state, &content) {
                 _ if is_claimed(&content, claim) => None,
                 (RecordState::Valid(stored), _) | (RecordState::Empty, Content::Record(stored))
@@ -262,7 +219,7 @@ impl ClaimedStores {
                 {
                     return ClaimProgress::Overtaken(stored.owner);
                 }
-                (RecordState::Valid(stored), _) if stored.generation == value.generation => {
+                (RecordState::Valid(stored), _) if stored.set_number == value.set_number => {
                     Some(Record::clone(stored))
                 }
                 (RecordState::Empty, _) if claim.creates_records => Some(Record::default()),
@@ -279,17 +236,10 @@ impl ClaimedStores {
                     mark: stored.mark,
                     term: stored.term,
                     pending_restore: stored.pending_restore.max(value.pending_restore),
-                    earlier_pending_restores: match value.pending_restore {
-                        Some(_) => stored.list_pending_restores().collect(),
-                        None => stored.earlier_pending_restores.clone(),
-                    },
                     lost_epoch: stored.lost_epoch.max(value.lost_epoch),
                     ..value.clone()
                 };
-                if let Some(Content::Record(replaced)) = object.get_content() {
-                    record.merge_urls(replaced, &Default::default());
-                }
-                record.lineage.merge(&stored.lineage);
+                record.lost_mark = record.lost_mark.max(stored.find_lost_mark(value.lost_epoch));
                 record.merge_keys(stored.keys);
                 objects.write_record(now, address, record);
                 self.replaced.insert(store_id, content);
@@ -324,30 +274,8 @@ impl ClaimedStores {
         let heads = slot_heads.iter().flat_map(SlotHeads::list_addresses);
         let records = self.records.list_stores().map(|(_, address)| address);
         let head_records = slot_heads.iter().flat_map(|heads| self.list_head_records(heads));
-        let previous_records = self.list_previous_records(objects);
-        let addresses = heads.chain(records).chain(head_records).chain(&previous_records);
+        let addresses = heads.chain(records).chain(head_records);
         addresses.filter_map(find_error).collect()
-    }
-
-    /// Only a restore that trusts the stores inherits.
-    fn create_inheritance<F>(
-        &self,
-        origin: Option<Epoch>,
-        find_content: F,
-    ) -> Option<Inheritance<'_, F>> {
-        let (set, configured_urls) = (&self.records, &self.urls[..]);
-        self.needs_previous_stores.then_some(Inheritance {
-            set,
-            configured_urls,
-            origin,
-            find_content,
-        })
-    }
-
-    fn list_previous_records(&self, objects: &Objects) -> Vec<ObjectAddress> {
-        let find_content = |address: &ObjectAddress| objects.find_object(address)?.get_content();
-        let inheritance = self.create_inheritance(None, find_content);
-        inheritance.map(|it| it.list_previous_addresses()).unwrap_or_default()
     }
 
     /// Returns the records outside the configured stores that a restore must read to rely on `heads`.
@@ -360,7 +288,7 @@ impl ClaimedStores {
         })
     }
 
-    /// Searches each slot's head from where the latest record has it, or else the unfinished move.
+    /// Searches each slot's head from where the latest record has it.
     fn locate_heads(
         &self,
         objects: &Objects,
@@ -368,12 +296,8 @@ impl ClaimedStores {
         min_sequence: u64,
     ) -> Vec<SlotHeads<'_>> {
         let find_content = |address: &ObjectAddress| objects.find_object(address)?.get_content();
-        let inherited =
-            self.create_inheritance(origin, find_content).and_then(|it| it.find_record());
-        let contents = Vec::from_iter(self.records.list_stores().filter_map(|(id, address)| {
-            Some((id, replace_earlier_record(id, find_content(address)?, inherited.as_ref())))
-        }));
-        let contents = contents.iter().map(|(id, content)| (*id, content));
+        let stores = self.records.list_stores();
+        let contents = stores.filter_map(|(id, address)| Some((id, find_content(address)?)));
         let records = StoresReport::new(&self.records, origin, contents).records;
         let list_starts = |head_urls: &[String]| {
             let create_address = |(url, configured): (&String, &ObjectAddress)| ObjectAddress {
@@ -388,9 +312,7 @@ impl ClaimedStores {
         };
         let starts = records.iter().map(|record| (record.owner, list_starts(&record.head_urls)));
         let latest = starts.max_by_key(|(owner, starts)| (*owner, count_inside(starts)));
-        let logged =
-            self.unfinished_move.as_ref().map(|it| list_starts(&it.placement.layout.head_urls));
-        let starts = latest.map(|(_, starts)| starts).or(logged).unwrap_or_default();
+        let starts = latest.map(|(_, starts)| starts).unwrap_or_default();
         let search = HeadSearch { origin, min_sequence, configured_urls: &self.urls };
         let locate_head = |(index, configured)| {
             let start = starts.get::<usize>(index).unwrap_or(configured);

@@ -10,35 +10,27 @@ use std::time::Duration;
 use leafsign_protocol::operator::{OperatorError, OperatorReply};
 use leafsign_protocol::{Ballot, Epoch, LogPosition, Mark, ReplicaId, Slot, is_mutant};
 
-use super::claims::{Claim, ClaimProgress, ClaimedStores, UnfinishedMove};
+use super::claims::{Claim, ClaimProgress, ClaimedStores};
 use super::diagnosis::find_loss;
 use super::kept_history::{KeptHistory, count_stored_commits};
-use super::old_stores::OldStoreSearch;
-use super::plan::{Plan, Recovery, RecoveryError, plan_recovery};
-use super::receipt::{check_placeholders, check_stop_time};
+use super::plan::{Plan, PlanInput, Recovery, RecoveryError, choose_epoch, plan_recovery};
 use super::report::{ClusterReport, NodeReport, StoresReport};
 use crate::consensus::{Log, is_majority};
 use crate::replica::io::Now;
-use crate::replica::marks::{Marks, Relation};
 use crate::replica::seal_cause::{Loss, SealCause};
-use crate::reservations::{
-    Head, Lineage, ObjectAddress, Objects, Record, SkippedRange, StoreLayout, StorePlacement,
-};
+use crate::reservations::{Head, ObjectAddress, Objects, StorePlacement};
 use crate::state::{Decision, LedgerState};
 use crate::timing::{
     HEAD_IDLE_TIMEOUT, HEAD_READ_INTERVAL, NODE_TIMEOUT, OPERATOR_TIMEOUT, STEP_TIMEOUT,
 };
-use crate::work::{AppliedSummary, Caller};
+use crate::work::Caller;
 use crate::{ReplicaConfig, ReplicaError};
 
 /// Exists while no group commits.
 #[derive(Clone, Debug)]
 pub struct ColdStart {
     lost_since: Duration,
-    /// The replica's configuration, with the stores of the latest attempt.
     config: Arc<ReplicaConfig>,
-    /// Whether the log's stores are known to have replaced the configured ones, if they differ.
-    follows_log: bool,
     stores: ClaimedStores,
     stored_mark: Option<StoredMark>,
     /// Of the latest complete read.
@@ -66,7 +58,6 @@ struct StoredMark {
 pub struct ColdStartContext<'a> {
     pub now: Now,
     pub log: &'a Log,
-    pub marks: &'a mut Marks,
     pub objects: &'a mut Objects,
     pub nodes: NodeReport,
     /// The heads with which the answering peers can vote.
@@ -102,11 +93,7 @@ struct Attempt {
     started_at: Now,
     /// The highest epoch that the stores had shown before the request, if they had been read.
     known_epoch: Option<Epoch>,
-    /// Whether it uses the log's stores in place of the configured ones.
-    has_other_stores: bool,
     kept: Option<Arc<KeptHistory>>,
-    /// See [`StoresReport::old_records`]. `None` until they are read.
-    old_records: Option<Vec<Arc<Record>>>,
     step: Step,
     deadline: Duration,
 }
@@ -119,7 +106,7 @@ enum Step {
     ClaimingRecords(Claim),
     /// An emptied store may have been refilled meanwhile, so all are read again from this sequence on.
     Confirming(Claim, u64),
-    /// The operator saves the receipt.
+    /// The operator checks the final plan, and then commits it.
     Prepared(NewEpoch),
 }
 
@@ -139,13 +126,11 @@ impl From<RecoveryError> for AttemptError {
 }
 
 impl ColdStart {
-    /// `follows_log` is whether this process has served on the log's stores since it read `config`.
-    pub fn new(now: Duration, config: &ReplicaConfig, follows_log: bool) -> Self {
+    pub fn new(now: Duration, config: &ReplicaConfig) -> Self {
         let stores = ClaimedStores::new(&config.get_store_layout());
         Self {
             lost_since: now,
             config: Arc::new(config.clone()),
-            follows_log,
             stores,
             stored_mark: None,
             stores_report: StoresReport::default(),
@@ -184,20 +169,16 @@ impl ColdStart {
         }
     }
 
-    /// Returns whether most records are missing or a refill has claimed one, and none rules out a
-    /// refill from a log of `epoch`. Claimed heads are then no sign of a restore.
-    pub fn is_refill_pending(&self, epoch: Epoch) -> bool {
-        let StoresReport { records, empty_count, .. } = &self.stores_report;
-        records.iter().all(|record| record.get_required_epoch() <= epoch)
-            && (self.stores_report.is_majority(*empty_count)
-                || records.iter().any(|record| record.resumed_epoch.is_some()))
+    /// Returns whether most of the configured stores have no record.
+    pub fn has_empty_stores(&self) -> bool {
+        self.stores_report.is_majority(self.stores_report.empty_count)
     }
 
     /// Returns whether most of the configured stores show that they have replaced those of `placement`.
     pub fn has_later_stores(&self, origin: Epoch, placement: &StorePlacement) -> bool {
         let records = self.stores_report.records.iter();
         let later =
-            records.filter(|it| it.origin == origin && it.generation > placement.generation);
+            records.filter(|it| it.origin == origin && it.set_number > placement.set_number);
         self.stores_report.is_majority(later.count())
     }
 
@@ -221,8 +202,6 @@ impl ColdStart {
         &mut self,
         started_at: Now,
         objects: &Objects,
-        config: &ReplicaConfig,
-        summary: &AppliedSummary,
         caller: Caller,
         recovery: Recovery,
     ) -> Result<(), OperatorError> {
@@ -230,54 +209,15 @@ impl ColdStart {
         if self.attempt.as_ref().is_some_and(|attempt| !matches!(attempt.step, Step::Prepared(_))) {
             return Err(OperatorError::Unavailable("another cold start is in progress".into()));
         }
-        let (now, is_refill) = (started_at.monotonic, matches!(recovery, Recovery::Refill(_)));
-        let placement = summary.placement.as_deref();
-        let moved_config = placement.filter(|it| is_refill && self.has_moved_to(it));
-        let moved_config =
-            moved_config.and_then(|it| replace_stores(config, it.get_final_layout()));
-        let follows_log = self.follows_log || moved_config.is_some();
-        let has_other_stores = moved_config
-            .as_ref()
-            .is_some_and(|it| !it.get_store_layout().is_equivalent(&config.get_store_layout()));
-        let config = moved_config.unwrap_or_else(|| config.clone());
-        if config.get_store_layout() != self.config.get_store_layout() {
-            *self = Self { lost_since: self.lost_since, ..Self::new(now, &config, follows_log) };
-        }
+        let now = started_at.monotonic;
         self.stores.needs_previous_stores = recovery.needs_previous_stores();
-        let moving = placement.filter(|it| {
-            is_refill
-                && it.pending_move.is_some()
-                && it.get_final_layout().is_equivalent(&config.get_store_layout())
-        });
-        self.stores.unfinished_move =
-            moving.map(|it| UnfinishedMove { epoch: summary.header.epoch, placement: it.clone() });
         let (step, deadline) = (Step::Reading(objects.get_next_sequence()), now + STEP_TIMEOUT);
         let known_epoch =
             self.stored_mark.map(|_| self.stores_report.find_highest_epoch().unwrap_or_default());
-        self.attempt = Some(Attempt {
-            recovery,
-            caller,
-            started_at,
-            known_epoch,
-            has_other_stores,
-            kept: None,
-            old_records: None,
-            step,
-            deadline,
-        });
+        self.attempt =
+            Some(Attempt { recovery, caller, started_at, known_epoch, kept: None, step, deadline });
         self.snapshot = None;
         Ok(())
-    }
-
-    /// Returns whether `placement` is more recent than the configuration. A move changes no
-    /// configuration, so a refill before the next restart must follow the log.
-    fn has_moved_to(&self, placement: &StorePlacement) -> bool {
-        let StoresReport { records, moved_records, .. } = &self.stores_report;
-        // An interrupted refill can have written a later generation than the log has.
-        let records = records.iter().filter(|record| record.resumed_epoch.is_none());
-        let mut generations = records.chain(moved_records).map(|record| record.generation);
-        generations.all(|generation| generation <= placement.generation)
-            && (self.follows_log || moved_records.iter().any(|it| it.successor_urls.is_some()))
     }
 
     pub fn set_snapshot(&mut self, state: LedgerState) {
@@ -339,11 +279,6 @@ impl ColdStart {
             attempt.step = match attempt.step.clone() {
                 Step::Reading(sequence) => {
                     let (report, plan) = self.plan_attempt(attempt, context, sequence, None)?;
-                    if attempt.old_records.is_none() {
-                        attempt.old_records =
-                            Some(self.read_old_stores(attempt, context, sequence, &plan)?);
-                        continue;
-                    }
                     if let Recovery::Restore { is_dry_run: true, .. } = attempt.recovery {
                         let reply = OperatorReply::RecoveryPlan(Box::new(plan.description));
                         return Ok(Some(ColdStartEvent::Answer(attempt.caller, Ok(reply))));
@@ -355,14 +290,9 @@ impl ColdStart {
                         check_progress(ClaimProgress::Overtaken(epoch))?;
                     }
                     self.check_idle_stores(now, &attempt.recovery, &report.stores)?;
-                    Step::ClaimingHeads(self.create_claim(
-                        context,
-                        &attempt.recovery,
-                        plan,
-                        report.stores,
-                    )?)
+                    Step::ClaimingHeads(self.create_claim(context, plan)?)
                 }
-                Step::ClaimingHeads(mut claim) => {
+                Step::ClaimingHeads(claim) => {
                     // A memory snapshot can repeat the operating system's random bytes.
                     let entropy = context.now.entropy ^ context.now.wall_time_ms;
                     check_progress(self.stores.claim_heads(now, context.objects, &claim, entropy))?;
@@ -370,9 +300,6 @@ impl ColdStart {
                     if !self.stores.list_voters(context.objects, &claim).contains(&leader) {
                         let cause = format!("the head of {} has changed or failed.", leader.slot);
                         return Err(AttemptError::Unavailable(cause));
-                    }
-                    if let Some(lineage) = self.extend_lineage(attempt, context, &claim) {
-                        claim.record.lineage.merge(&lineage);
                     }
                     Step::ClaimingRecords(claim)
                 }
@@ -409,38 +336,6 @@ impl ColdStart {
         !voters.iter().all(|id| claim.has_head(*id)) && voters.iter().any(is_awaited)
     }
 
-    /// Returns the lineage up to the new epoch, now that the heads are claimed. Only a restore rules out
-    /// commits in the epoch's range, since any other cold start can commit entries beyond the heads.
-    fn extend_lineage(
-        &self,
-        attempt: &Attempt,
-        context: &ColdStartContext<'_>,
-        claim: &Claim,
-    ) -> Option<Lineage> {
-        let kept = attempt
-            .kept
-            .as_ref()
-            .filter(|_| !leafsign_protocol::is_mutant!(OmitsColdStartRange))?;
-        let origin = Some(claim.record.origin);
-        let stores = self.stores.create_report(context.objects, origin, 0, Some(claim));
-        let is_time_skip = claim.record.lost_epoch == Some(claim.get_epoch());
-        let trusts_heads =
-            attempt.recovery.is_restore() && !is_time_skip && kept.state.header.has_heads();
-        let covered_position = stores.find_covered_position().filter(|_| trusts_heads);
-        let highest = covered_position.or(stores.find_highest_mark());
-        let previous = highest.max(kept.get_last_mark().map(|mark| mark.position))?;
-        // No record is claimed yet, so `stores` has only heads.
-        let mut lineage = claim.record.lineage.clone();
-        lineage.add_head_ranges(stores.list_heads());
-        lineage.add_range(SkippedRange {
-            ballot: claim.vote,
-            previous,
-            allows_other_histories: covered_position.is_none(),
-            passed_from: covered_position.and_then(|_| lineage.find_passed_start(previous)),
-        });
-        Some(lineage)
-    }
-
     fn plan_attempt(
         &self,
         attempt: &mut Attempt,
@@ -461,25 +356,15 @@ impl ColdStart {
         let mut stores = self.stores.create_report(context.objects, origin, sequence, claim);
         let heads = Vec::from_iter(stores.list_heads().copied());
         let kept = self.replay_kept_entries(attempt, context, &heads)?;
-        stores.loss = find_stored_loss(&stores, &kept.state, context)?;
-        stores.conflicting_mark = find_conflicting_mark(&stores, &kept, context)?;
-        stores.old_records = attempt.old_records.clone().unwrap_or_default();
+        stores.loss = find_stored_loss(&stores, &kept.state, context.log);
         let report = ClusterReport { nodes: context.nodes.clone(), stores };
-        // Only an operator who configures other stores asserts that the unreachable ones are lost.
-        if attempt.has_other_stores && !report.has_located_most_heads() {
-            return Err(RecoveryError::NeedsAllStores.into());
-        }
+        let (recovery, Now { wall_time_ms, entropy, .. }) = (&attempt.recovery, attempt.started_at);
         let epoch = claim.map_or_else(
-            || choose_epoch(attempt.started_at, &report, &attempt.recovery),
+            || choose_epoch(&report, recovery, wall_time_ms, entropy as u32),
             Claim::get_epoch,
         );
-        let mut recovery =
-            attempt.recovery.advance_time(context.now.monotonic - attempt.started_at.monotonic);
-        // Without `old_records`, the plan only names the old stores, and its key losses are incomplete.
-        if let Recovery::Restore { is_dry_run, .. } = &mut recovery {
-            *is_dry_run |= attempt.old_records.is_none();
-        }
-        let plan = plan_recovery(&report, &kept, &recovery, epoch, &self.config)?;
+        let input = PlanInput { report: &report, kept: &kept, epoch, config: &self.config };
+        let plan = plan_recovery(input, recovery)?;
         Ok((report, plan))
     }
 
@@ -512,40 +397,6 @@ impl ColdStart {
         Ok(attempt.kept.insert(Arc::new(kept.map_err(AttemptError::Failed)?)).clone())
     }
 
-    /// Refuses `--stores-lost` while a store that it must retire denies access (S9), or disproves
-    /// `--stopped-at` or the receipt (S8). A recovery that trusts its stores continues a history that has
-    /// already left the others. Returns [`StoresReport::old_records`].
-    fn read_old_stores(
-        &self,
-        attempt: &Attempt,
-        context: &mut ColdStartContext<'_>,
-        min_sequence: u64,
-        plan: &Plan,
-    ) -> Result<Vec<Arc<Record>>, AttemptError> {
-        let old_stores = attempt.recovery.find_old_stores();
-        let Some(old_stores) = old_stores.filter(|_| plan.creates_records) else {
-            return Ok(Vec::new());
-        };
-        let search = OldStoreSearch {
-            record: &plan.record,
-            configured_urls: &self.config.reservation_stores,
-            abandoned_urls: &old_stores.abandoned_urls,
-            started_at: attempt.started_at.monotonic,
-            min_sequence,
-        };
-        let report = search.read_stores(context.now.monotonic, context.objects);
-        let report = report.ok_or(AttemptError::Pending)?;
-        let text = String::from_iter(report.denials.into_iter().map(describe_store));
-        if !text.is_empty() {
-            return Err(RecoveryError::OldStoresDenyAccess(text).into());
-        }
-        let Recovery::Restore { request, .. } = &attempt.recovery else { return Ok(Vec::new()) };
-        check_stop_time(request, report.written_time_ms.unwrap_or(0))
-            .and_then(|()| check_placeholders(request, &report.records))
-            .map_err(RecoveryError::from)?;
-        Ok(report.records)
-    }
-
     /// Refuses while another copy of the ledger may be running (S7).
     fn check_idle_stores(
         &self,
@@ -573,25 +424,17 @@ impl ColdStart {
     fn create_claim(
         &self,
         context: &ColdStartContext<'_>,
-        recovery: &Recovery,
         plan: Plan,
-        StoresReport { inherited_record, .. }: StoresReport,
     ) -> Result<Claim, AttemptError> {
         let (slot, entropy) = (self.config.slot, context.now.entropy);
         let vote = self.stores.create_vote(context.objects, slot, plan.description.epoch, entropy);
         let Plan { record, creates_records, needs_all_stores, .. } = plan;
-        let claim =
-            Claim { vote, record, inherited_record, creates_records, needs_all_stores, entropy };
+        let claim = Claim { vote, record, creates_records, needs_all_stores, entropy };
         let NodeReport { participants, replica_count, .. } = &context.nodes;
         let voting = participants
             .iter()
             .filter(|it| self.stores.find_claimable_head(context.objects, it.id.slot).is_some());
         let has_majority = is_majority(voting.count(), *replica_count);
-        if !has_majority && matches!(recovery, Recovery::Upgrade { .. }) {
-            let cause = "too few replicas run this release and can claim their head. Restart the others \
-                 on this release, or repair the stores.";
-            return Err(AttemptError::Unavailable(cause.into()));
-        }
         if !claim.has_head(claim.vote.leader) && (needs_all_stores || !has_majority) {
             return Err(create_own_head_error(slot));
         }
@@ -638,14 +481,6 @@ impl RecoveryError {
     }
 }
 
-/// Returns `config` with the stores of `layout`, unless a head is outside its records' stores.
-fn replace_stores(config: &ReplicaConfig, layout: &StoreLayout) -> Option<ReplicaConfig> {
-    let StoreLayout { record_urls, head_urls } = layout.resolve_urls(&config.reservation_stores);
-    let indexes = head_urls.iter().map(|url| record_urls.iter().position(|other| other == url));
-    let head_stores = indexes.collect::<Option<_>>()?;
-    Some(ReplicaConfig { reservation_stores: record_urls, head_stores, ..config.clone() })
-}
-
 fn describe_store((url, error): (String, String)) -> String {
     format!(" {url}: {error}.")
 }
@@ -658,88 +493,8 @@ fn create_own_head_error(slot: Slot) -> AttemptError {
 }
 
 /// Returns a mark or an epoch in the stores that the log lacks.
-fn find_stored_loss(
-    stores: &StoresReport,
-    state: &LedgerState,
-    context: &mut ColdStartContext<'_>,
-) -> Result<Option<Loss>, AttemptError> {
-    let (header, log) = (&state.header, context.log);
-    let mut loss = stores.list_heads().find_map(|head| find_loss(log, head));
-    for record in &stores.records {
-        let epoch = record.get_required_epoch();
-        loss = loss.or((epoch > header.epoch).then_some(Loss::LaterEpoch(epoch)));
-        // Before heads, only the record shows a lost entry.
-        let mark = record.mark.map(|recorded| recorded.mark);
-        if let Some(mark) =
-            mark.filter(|mark| !header.has_heads() && !header.supersedes(mark.epoch()))
-        {
-            match context.marks.classify(log, &mark) {
-                Relation::Pending => return Err(AttemptError::Pending),
-                Relation::Missing => loss = loss.or(Some(Loss::MissingEntry(mark.position))),
-                Relation::Contained | Relation::Unknown => {}
-            }
-        }
-        let later_term = record.term.filter(|term| {
-            term.ballot > log.get_last_ballot() && Some(term.previous) != log.get_last()
-        });
-        loss = loss.or(later_term.map(|term| Loss::LaterLeader(term.ballot.term)));
-    }
-    Ok(loss)
-}
-
-/// Returns a committed mark of the stores' history that `kept` goes beyond, but lacks.
-fn find_conflicting_mark(
-    stores: &StoresReport,
-    kept: &KeptHistory,
-    context: &mut ColdStartContext<'_>,
-) -> Result<Option<Mark>, AttemptError> {
-    let last = kept.get_last_mark();
-    let mark = last.and_then(|last| stores.merge_lineages().find_required_mark(last.position));
-    match mark.map(|mark| context.marks.classify(context.log, &mark)) {
-        Some(Relation::Pending) => Err(AttemptError::Pending),
-        Some(Relation::Missing) => Ok(mark),
-        _ => Ok(None),
-    }
-}
-
-/// Returns an epoch above every known one, and above the receipt's even if no node remembers it.
-/// `now` is the time of the request, so that a resumed snapshot stays below every later cold start.
-fn choose_epoch(now: Now, report: &ClusterReport, recovery: &Recovery) -> Epoch {
-    let receipt = match recovery {
-        Recovery::Restore { request, .. } => request.earlier_receipt.as_ref(),
-        _ => None,
-    };
-    let epochs = [report.stores.find_highest_epoch(), receipt.map(|receipt| receipt.epoch)];
-    let highest =
-        epochs.into_iter().flatten().fold(report.nodes.observed.highest_epoch, Epoch::max);
-    Epoch { number: highest.number.max(now.wall_time_ms) + 1, nonce: now.entropy as u32 }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::vault::KeyEncryptionKey;
-
-    #[test]
-    fn refill_follows_the_log_only_if_it_is_later_than_the_configuration() {
-        let mut config = ReplicaConfig::new(Slot(0), 3, KeyEncryptionKey::new(&[0; 32]));
-        config.reservation_stores = vec!["store".into()];
-        let has_moved = |follows_log, record: Record| {
-            let mut cold_start = ColdStart::new(Duration::ZERO, &config, follows_log);
-            match record.successor_urls {
-                Some(_) => cold_start.stores_report.moved_records.push(record.into()),
-                None => cold_start.stores_report.records.push(record.into()),
-            }
-            cold_start.has_moved_to(&StorePlacement { generation: 2, ..StorePlacement::default() })
-        };
-        let current = Record { generation: 2, ..Record::default() };
-        let retired = Record { successor_urls: Some(vec!["other".into()]), ..current.clone() };
-        let later = Record { generation: 3, ..Record::default() };
-        assert!(has_moved(true, current.clone()));
-        assert!(!has_moved(false, current));
-        assert!(has_moved(false, retired.clone()));
-        assert!(!has_moved(true, Record { generation: 3, ..retired }));
-        assert!(!has_moved(true, later.clone()));
-        assert!(has_moved(true, Record { resumed_epoch: Some(Epoch::default()), ..later }));
-    }
+fn find_stored_loss(stores: &StoresReport, state: &LedgerState, log: &Log) -> Option<Loss> {
+    let mut epochs = stores.records.iter().map(|record| record.get_required_epoch());
+    let later_epoch = epochs.find(|epoch| *epoch > state.header.epoch);
+    stores.list_heads().find_map(|head| find_loss(log, head)).or(later_epoch.map(Loss::LaterEpoch))
 }

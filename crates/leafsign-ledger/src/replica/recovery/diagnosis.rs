@@ -32,8 +32,8 @@ pub struct GroupView<'a> {
     /// Of the heads in `statuses`.
     pub heads: HeadsAssessment,
     pub may_campaign: bool,
-    /// See [`ColdStart::is_refill_pending`](super::ColdStart::is_refill_pending).
-    pub is_refill_pending: bool,
+    /// See [`ColdStart::has_empty_stores`](super::ColdStart::has_empty_stores).
+    pub has_empty_stores: bool,
     /// See [`ColdStart::find_loss_in_later_stores`](super::ColdStart::find_loss_in_later_stores).
     pub later_stores_loss: Option<Loss>,
 }
@@ -161,7 +161,7 @@ impl GroupView<'_> {
             self.describe_disk_count(eligible_count)
         } else if !self.has_heads {
             SealCause::UpgradePending
-        } else if let Some(status) = claimed.filter(|_| !self.is_refill_pending) {
+        } else if let Some(status) = claimed.filter(|_| !self.has_empty_stores) {
             SealCause::RolledBack(Loss::LaterEpoch(get_vote_epoch(status)))
         } else {
             SealCause::StoresEmpty

@@ -60,7 +60,7 @@ impl Fixture {
             heads: self.nodes.assess_heads(&heads),
             may_campaign: self.may_campaign,
             slots_blocking_upgrade: &[],
-            is_refill_pending: false,
+            has_empty_stores: false,
             later_stores_loss: self.later_stores_loss,
         };
         view.diagnose_group()
@@ -75,7 +75,7 @@ fn create_status(disk: &DiskReport, access: HeadAccess) -> PeerStatus {
     let head = HeadReport {
         access,
         store_id: 0,
-        generation: 0,
+        set_number: 0,
         vote_floor: None,
         can_write_records: true,
         is_electable: false,

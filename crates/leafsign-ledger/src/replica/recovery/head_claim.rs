@@ -14,14 +14,12 @@ use crate::reservations::{
 
 pub struct SlotHeads<'a> {
     configured: &'a ObjectAddress,
-    /// The records in the stores where the search starts and ends. They show a forced move (S9).
+    /// The records in the stores where the search starts and ends. They show a later move (S9).
     pub record_addresses: [ObjectAddress; 2],
     /// What `configured` holds. A redirect counts as vacant, unless a head was released to it.
     state: LocationState,
     /// Where the records and the redirects lead, unless that is `configured` or no head.
     source: Option<HeadLocation>,
-    /// Whether the search has ended at another store that fails.
-    pub is_source_unreachable: bool,
     min_sequence: u64,
 }
 
@@ -39,14 +37,7 @@ impl<'a> SlotHeads<'a> {
             .map(|head| ObjectAddress { name: ObjectName::Record, url: head.url.clone() });
         if location.address == *configured {
             let (state, min_sequence) = (location.state, location.min_sequence);
-            return Self {
-                configured,
-                record_addresses,
-                state,
-                source: None,
-                is_source_unreachable: false,
-                min_sequence,
-            };
+            return Self { configured, record_addresses, state, source: None, min_sequence };
         }
         let object = objects.find_object(configured);
         let state = match object.and_then(|object| object.find_content_since(min_sequence)) {
@@ -67,7 +58,6 @@ impl<'a> SlotHeads<'a> {
             record_addresses,
             state,
             source: Some(location).filter(|_| !is_ignored),
-            is_source_unreachable,
             min_sequence,
         }
     }

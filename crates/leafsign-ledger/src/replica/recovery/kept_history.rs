@@ -128,7 +128,7 @@ fn find_protective_part(
             };
             !change.revoked_keys.is_empty()
         }
-        AdminEvent::RevokeCertificates(_) => state.header.has_version_4(),
+        AdminEvent::RevokeCertificates(_) => true,
         AdminEvent::DeleteLoginRule { name } => {
             state.login_rules.contains_key(name) && deleted_rules.insert(name.clone())
         }

@@ -2,29 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use leafsign_protocol::operator::RestoreRequest;
-
-use super::receipt::list_receipt_keys;
-use crate::reservations::{Record, RecordedKey};
-use crate::state::{AdminEvent, CeilingId, Change, KeyIndex, LedgerState};
-
-/// Returns the keys in `absent_keys` or in the request's receipt that `state` lacks, unless an earlier
-/// restore of this history has given them up.
-pub fn list_missing_keys(
-    state: &LedgerState,
-    request: &RestoreRequest,
-    absent_keys: Vec<RecordedKey>,
-) -> Vec<RecordedKey> {
-    let kept_ids =
-        state.keys.iter().map(|key| CeilingId::from_public_key(&key.identity.public_key));
-    let earlier_ids = list_receipt_keys(state.receipt.as_deref()).map(|key| key.id);
-    let known_ids = BTreeSet::from_iter(kept_ids.chain(earlier_ids));
-    let receipt_keys = list_receipt_keys(request.earlier_receipt.as_ref());
-    let mut missing = Record { keys: absent_keys, ..Record::default() };
-    missing.merge_keys(receipt_keys.filter(|key| !known_ids.contains(&key.id)));
-    missing.keys.retain(|key| !state.absent_ceilings.contains_key(&key.id));
-    missing.keys
-}
+use crate::reservations::RecordedKey;
+use crate::state::{AdminEvent, Change, KeyIndex, LedgerState};
 
 /// Returns the sorted names that `--accept-key-loss` takes.
 pub fn format_missing_keys(state: &LedgerState, missing_keys: &[RecordedKey]) -> Vec<String> {

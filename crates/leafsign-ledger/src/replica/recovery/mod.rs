@@ -1,23 +1,24 @@
 //! How a replica gets back into a group: by copying a peer's state, or by an operator's cold start.
 
+mod bootstrap;
 mod catch_up;
 mod claims;
 mod cold_start;
 mod diagnosis;
 #[cfg(test)]
 mod diagnosis_tests;
-mod divergence;
 mod gate;
+mod generation;
 mod head_claim;
-mod inheritance;
 mod kept_history;
+mod lost_history;
 mod missing_keys;
-mod old_stores;
 mod plan;
 #[cfg(test)]
 mod plan_tests;
-mod receipt;
 mod report;
+mod restore;
+mod store_checks;
 
 pub use self::catch_up::{CatchUp, CatchUpEvent};
 pub use self::cold_start::{ColdStart, ColdStartContext, ColdStartEvent, NewEpoch};

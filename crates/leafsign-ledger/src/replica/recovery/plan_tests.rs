@@ -2,26 +2,23 @@
 
 use std::sync::Arc;
 
-use leafsign_protocol::operator::{Receipt, RestoreRequest, StoresAssertion};
-use leafsign_protocol::{Appended, Epoch, Mark, ReplicaId, Slot};
+use leafsign_protocol::operator::{RestoreRequest, StoresAssertion};
+use leafsign_protocol::{Appended, Epoch, Mark, ReplicaId, Sectors, Slot};
 
 use super::kept_history::KeptHistory;
-use super::plan::{Plan, Recovery, RecoveryError, plan_recovery};
-use super::receipt::TimeSkipError;
+use super::plan::{Plan, PlanInput, Recovery, RecoveryError, choose_epoch, plan_recovery};
 use super::report::{ClusterReport, NodeReport, StoresReport};
-use crate::replica::messages::{AnsweredMark, DiskReport, ObservedMarks};
+use crate::replica::messages::{DiskReport, ObservedMarks};
 use crate::replica::seal_cause::{Loss, SealCause};
-use crate::reservations::{Head, Record, RecordedKey, RecordedMark};
+use crate::reservations::{Head, Record, RecordedKey, RecordedSectors};
 use crate::state::tests::fixture::*;
 use crate::state::{
-    CeilingId, Decision, EXTENSION_4_VERSION, EpochStart, HEADS_VERSION, PROVISIONAL_VERSION, Seal,
-    Verdict,
+    CeilingId, Decision, EpochStart, PROVISIONAL_VERSION, Seal, SectorState, Verdict,
 };
 use crate::{KeyEncryptionKey, ReplicaConfig, Timing};
 
-const UPGRADE: Recovery = Recovery::Upgrade { take_over: false, accepted_key_losses: Vec::new() };
-/// The seconds of `max_rate` that a skip by time adds for the clocks' errors.
-const MARGIN_SECONDS: u64 = 30;
+/// The default sectors of a key with 1,024 leaves. Generations 1 and 2 start at 896 and 960.
+const SECTORS: Sectors = Sectors { first_generation: 0, recovery_start: 896 };
 
 /// Returns the report of three intact disks, whose processes have all restarted.
 pub fn create_node_report(wall_time_ms: u64) -> NodeReport {
@@ -45,10 +42,7 @@ pub fn create_node_report(wall_time_ms: u64) -> NodeReport {
         participants: (0..3).map(create_disk_report).collect(),
         higher_replica: None,
         forked_replicas: Vec::new(),
-        skewed_replicas: Vec::new(),
-        delayed_replicas: Vec::new(),
         observed: ObservedMarks::default(),
-        has_signer: true,
         has_continuous_uptime: false,
         loss: None,
         commit_count: 0,
@@ -59,58 +53,65 @@ pub fn create_node_report(wall_time_ms: u64) -> NodeReport {
     }
 }
 
+/// Returns a ledger at cluster version 5, whose key is in `state`.
+fn create_ledger(params: &str, state: SectorState) -> Fixture {
+    let mut fixture = Fixture::new(params, 1);
+    fixture.apply_valid([Decision::RaiseVersion { cluster_version: 5 }]);
+    let placed = state.find_sectors().map(SectorState::Placed);
+    for state in placed.into_iter().chain(Some(state).filter(|state| state.is_accepted())) {
+        fixture.apply_valid([Decision::SetSectors(vec![(KEY, state)])]);
+    }
+    fixture
+}
+
+/// Returns a ledger whose one-level key has accepted sectors, a ceiling of 100 and one spent leaf.
+fn create_signed_ledger() -> Fixture {
+    let mut fixture = create_ledger("h10w8", SectorState::Accepted(SECTORS));
+    fixture.accept_ceiling(100);
+    fixture.apply_valid([create_lease(0..10)]);
+    fixture.sign_one("first", Verdict::Bind(0)).unwrap();
+    fixture
+}
+
 /// Adds one store to [`create_node_report`], which `writer` wrote last or which is empty.
-fn create_report(wall_time_ms: u64, writer: Option<&Fixture>) -> ClusterReport {
-    let mut stores = StoresReport {
-        store_count: 1,
-        empty_count: 1,
-        heads: vec![None; 3],
-        ..StoresReport::default()
+fn create_report(writer: Option<&Fixture>) -> ClusterReport {
+    let mut report = ClusterReport {
+        nodes: create_node_report(1_900_000_000_000),
+        stores: StoresReport {
+            store_count: 1,
+            empty_count: 1,
+            heads: vec![None; 3],
+            ..StoresReport::default()
+        },
     };
     if let Some(fixture @ Fixture { state, .. }) = writer {
         let (mark, header) = (fixture.get_mark(), state.header);
-        let mut record =
-            Record { origin: header.origin.unwrap(), owner: header.epoch, ..Record::default() };
-        record.merge_keys(
-            state.keys.iter().map(|key| key.identity.to_recorded_key(key.leaves.ceiling)),
-        );
-        let marked_at_ms = header.clock.wall_time_ms;
-        if header.has_heads() {
-            let vote = mark.position.ballot();
-            stores.heads.fill(Some(Head {
-                vote,
-                mark: Some(mark),
-                marked_at_ms,
-                ..Head::default()
-            }));
-        } else {
-            record.is_format_1 = true;
-            record.mark = Some(RecordedMark { mark, elapsed_us: 0, wall_time_ms: marked_at_ms });
-        }
-        (stores.records, stores.empty_count) = (vec![record.into()], 0);
+        let mut record = Record {
+            origin: header.origin.unwrap(),
+            owner: header.epoch,
+            lost_mark: state.recovery.lost_mark,
+            ..Record::default()
+        };
+        record.merge_keys(state.keys.iter().map(|key| key.to_recorded_key(header.epoch)));
+        set_record(&mut report, record);
+        let (vote, marked_at_ms) = (mark.position.ballot(), header.clock.wall_time_ms);
+        let head = Head { vote, mark: Some(mark), marked_at_ms, ..Head::default() };
+        report.stores.heads.fill(Some(head));
     }
-    ClusterReport { nodes: create_node_report(wall_time_ms), stores }
-}
-
-/// Returns the report of a backup, whose store holds a later mark of `lost`.
-fn report_loss(lost: &Fixture) -> ClusterReport {
-    let mut report = create_report(lost.wall_time_ms, Some(lost));
-    report.stores.loss = Some(Loss::MissingEntry(lost.get_mark().position));
     report
 }
 
-fn create_request(
-    report: &ClusterReport,
-    stores: StoresAssertion,
-    receipt: Option<&Receipt>,
-) -> RestoreRequest {
-    RestoreRequest {
-        stores,
-        earlier_receipt: receipt.cloned(),
-        no_earlier_restore: receipt.is_none(),
-        operator_wall_time_ms: report.nodes.wall_time_ms,
-        ..RestoreRequest::default()
-    }
+fn set_record(report: &mut ClusterReport, record: Record) {
+    let stores = &mut report.stores;
+    (stores.set_number, stores.empty_count) = (Some(record.set_number), 0);
+    stores.records = vec![record.into()];
+    stores.own_records.clone_from(&stores.records);
+}
+
+fn edit_record(report: &mut ClusterReport, edit: impl FnOnce(&mut Record)) {
+    let mut record = Record::clone(&report.stores.records[0]);
+    edit(&mut record);
+    set_record(report, record);
 }
 
 fn plan_start(
@@ -122,279 +123,381 @@ fn plan_start(
         reservation_stores: vec!["store".into()],
         ..ReplicaConfig::new(Slot(0), 3, KeyEncryptionKey::new(&[0; 32]))
     };
-    let epoch = Epoch { number: report.nodes.wall_time_ms + 2, nonce: 0 };
+    let epoch = choose_epoch(report, &recovery, report.nodes.wall_time_ms, 0);
     let kept = KeptHistory { state: log.state.clone(), ..KeptHistory::default() };
-    plan_recovery(report, &kept, &recovery, epoch, &config)
+    plan_recovery(PlanInput { report, kept: &kept, epoch, config: &config }, &recovery)
 }
 
-fn create_restore(request: RestoreRequest, is_dry_run: bool) -> Recovery {
-    Recovery::Restore { request, is_dry_run, certificate: Default::default() }
-}
-
-fn plan_restore(
+fn plan_request(
     report: &ClusterReport,
     log: &Fixture,
     request: RestoreRequest,
 ) -> Result<Plan, RecoveryError> {
-    plan_start(report, log, create_restore(request, false))
+    let certificate = Default::default();
+    plan_start(report, log, Recovery::Restore { request, is_dry_run: false, certificate })
 }
 
-fn plan_with_stores(report: &ClusterReport, log: &Fixture) -> Plan {
-    plan_restore(report, log, create_request(report, StoresAssertion::Unstated, None)).unwrap()
+/// Returns a request that accepts the loss of the key. Generation 0 stands for intact stores.
+fn create_request(generation: u8) -> RestoreRequest {
+    RestoreRequest {
+        stores: if generation == 0 { StoresAssertion::Intact } else { StoresAssertion::Lost },
+        generation: Appended(generation),
+        accepted_key_losses: Appended(vec!["firmware".into()]),
+        ..RestoreRequest::default()
+    }
 }
 
-fn plan_without_stores(
+fn plan_restore(report: &ClusterReport, log: &Fixture) -> Result<Plan, RecoveryError> {
+    plan_request(report, log, create_request(0))
+}
+
+fn plan_generation(
     report: &ClusterReport,
     log: &Fixture,
-    receipt: Option<&Receipt>,
+    generation: u8,
 ) -> Result<Plan, RecoveryError> {
-    plan_restore(report, log, create_request(report, StoresAssertion::Lost, receipt))
+    plan_request(report, log, create_request(generation))
+}
+
+/// Returns a copy of `log` after the first entry of `plan`.
+fn apply_plan(log: &Fixture, plan: Plan) -> Fixture {
+    let mut restored = Fixture::replay(&log.entries);
+    restored.set_epoch(plan.description.epoch);
+    restored.apply_valid(plan.decisions);
+    restored
 }
 
 fn get_start(plan: &Plan) -> EpochStart {
-    let Decision::StartEpoch(start) = &plan.decisions[0] else {
-        panic!("expected StartEpoch first")
-    };
-    EpochStart::clone(start)
+    let mut starts = plan.decisions.iter().filter_map(|decision| match decision {
+        Decision::StartEpoch(start) => Some(EpochStart::clone(start)),
+        _ => None,
+    });
+    starts.next().expect("a plan starts an epoch")
 }
 
-/// Returns the cause, if `result` is refused with one.
-fn find_seal_cause(result: Result<Plan, RecoveryError>) -> Option<SealCause> {
-    match result {
-        Err(RecoveryError::Sealed(cause)) => Some(cause),
-        result => result.map(|_| None).unwrap(),
-    }
+/// Returns the leaves that the key of `fixture` can still lease.
+fn get_free_leaves(fixture: &Fixture) -> std::ops::Range<u64> {
+    fixture.get_key().leaves.frontier..fixture.get_key().leaves.get_sector_end()
+}
+
+#[track_caller]
+fn assert_sealed(result: Result<Plan, RecoveryError>, expected: SealCause) {
+    assert!(matches!(result, Err(RecoveryError::Sealed(cause)) if cause == expected), "{result:?}");
 }
 
 #[test]
 fn refuses_a_restore_whose_entry_exceeds_a_log_record() {
-    let fixture = Fixture::new("h10w8", 1);
+    let fixture = create_signed_ledger();
     let plan_with_keys = |key_count: usize| {
-        let mut report = report_loss(&fixture);
         let ids = (0..key_count).map(|index| CeilingId::from_public_key(&index.to_le_bytes()));
         let mut log = Fixture::replay(&fixture.entries);
         log.state.absent_ceilings = Arc::new(ids.map(|id| (id, u64::MAX >> 1)).collect());
-        let keys = log.state.absent_ceilings.iter();
-        let keys = keys.map(|(&id, &ceiling)| RecordedKey::from_ceiling(id, ceiling));
-        Arc::make_mut(&mut report.stores.records[0]).merge_keys(keys);
-        plan_restore(&report, &log, create_request(&report, StoresAssertion::Unstated, None))
-            .map(drop)
+        plan_restore(&create_report(Some(&fixture)), &log).map(drop)
     };
     plan_with_keys(crate::state::limits::MAX_KEY_COUNT).unwrap();
-    let result = plan_with_keys(1_000_000);
+    let result = plan_with_keys(crate::state::limits::MAX_DECISION_BYTES / 16 + 1);
     assert!(matches!(result, Err(RecoveryError::EntryTooLong(_))), "{result:?}");
-}
-
-/// Leases all that the pacing allows, once a second.
-fn lease_at_max_rate(fixture: &mut Fixture, seconds: u64) {
-    let session = fixture.open_session(1);
-    for _ in 0..seconds {
-        fixture.advance_time(1000);
-        let leaves = &fixture.get_key().leaves;
-        let leaves = leaves.frontier..leaves.get_paced_end(fixture.state.header.clock.elapsed_us);
-        fixture.certify_trees(leaves.end);
-        fixture.apply_valid([Decision::Lease { key_index: KEY, session, leaves }]);
-    }
-}
-
-/// Returns a copy of `fixture` as the upgrade from release 0.1.0 would leave it.
-fn create_provisional(fixture: &Fixture) -> Fixture {
-    let mut copy = Fixture::replay(&fixture.entries);
-    copy.state.header.cluster_version = PROVISIONAL_VERSION;
-    copy.state.header.accepted.position = Default::default();
-    let leaves = &mut Arc::make_mut(&mut copy.state.keys[0]).leaves;
-    leaves.ceiling = leaves.frontier;
-    copy
-}
-
-fn add_heads(mut fixture: Fixture) -> Fixture {
-    fixture.apply_valid([Decision::RaiseVersion { cluster_version: HEADS_VERSION }]);
-    fixture
-}
-
-/// Returns a copy of `fixture` as release 0.2.0 would have written it.
-fn create_without_heads(fixture: &Fixture) -> Fixture {
-    let mut copy = Fixture::replay(&fixture.entries);
-    copy.state.header.cluster_version = HEADS_VERSION - 1;
-    copy
 }
 
 #[test]
 fn skips_to_the_stored_ceiling_and_rounds_only_an_uncertified_tree() {
     for (ceiling, expected) in [(40, 40), (70, 96)] {
-        let mut lost = add_heads(Fixture::new("h5w8/h5w8", 1));
+        let mut lost = create_ledger("h5w8/h5w8", SectorState::Accepted(SECTORS));
         lost.certify_trees(33);
         let backup = Fixture::replay(&lost.entries);
         lost.certify_trees(ceiling);
-        let plan = plan_with_stores(&report_loss(&lost), &backup);
-        assert_eq!(
-            (get_start(&plan).bounds, plan.description.voids_bindings),
-            (vec![expected], false)
-        );
-        assert_eq!(plan.description.losses[0].skipped, expected);
+        let plan = plan_restore(&create_report(Some(&lost)), &backup).unwrap();
+        let loss = &plan.description.losses[0];
+        assert_eq!((loss.skipped, loss.remaining_after), (expected, 896 - expected));
+        assert_eq!(get_free_leaves(&apply_plan(&backup, plan)), expected..896);
     }
 }
 
 #[test]
-fn tells_a_missing_key_from_a_live_one_of_its_name() {
-    let log = add_heads(Fixture::new("h10w8", 1));
-    let mut report = report_loss(&log);
-    let missing =
-        RecordedKey { id: CeilingId([1; 7]), ceiling: 9, name: "firmware".into(), seed_id: None };
-    Arc::make_mut(&mut report.stores.records[0]).merge_keys([missing]);
-    let request = create_request(&report, StoresAssertion::Unstated, None);
-    let plan = plan_start(&report, &log, create_restore(request, true)).unwrap();
-    assert_eq!(plan.description.missing_keys.0, ["firmware@01010101010101"]);
-}
-
-#[test]
-fn names_a_key_that_the_backup_lacks_and_keeps_its_ceiling() {
-    let mut lost = add_heads(Fixture::new("h10w8", 1));
-    let backup = Fixture::replay(&lost.entries[..1]);
-    lost.accept_ceiling(9);
-    let report = report_loss(&lost);
-    let plan_accepting = |name: &str, is_dry_run| {
-        let request = create_request(&report, StoresAssertion::Unstated, None);
-        let request =
-            RestoreRequest { accepted_key_losses: Appended(vec![name.into()]), ..request };
-        plan_start(&report, &backup, create_restore(request, is_dry_run))
-    };
-    let error = plan_accepting("other", false).unwrap_err();
+fn names_a_key_that_the_backup_lacks_and_keeps_its_ceiling_and_sectors() {
+    let lost = create_signed_ledger();
+    let (backup, report) = (Fixture::replay(&lost.entries[..1]), create_report(Some(&lost)));
+    let request =
+        RestoreRequest { accepted_key_losses: Appended(vec!["other".into()]), ..create_request(0) };
+    let error = plan_request(&report, &backup, request).unwrap_err();
     assert!(
         matches!(&error, RecoveryError::UnacceptedKeyLoss(names) if names == "firmware"),
         "{error}"
     );
-    assert_eq!(plan_accepting("other", true).unwrap().description.missing_keys.0, ["firmware"]);
 
-    let plan = plan_accepting("firmware", false).unwrap();
-    let id = CeilingId::from_public_key(&lost.get_key().identity.public_key);
-    assert_eq!((get_start(&plan).absent_ceilings[&id], plan.record.find_ceiling(id)), (9, Some(9)));
-    assert_eq!(plan.description.receipt.unwrap().keys[0].ceiling, 9);
+    let plan = plan_restore(&report, &backup).unwrap();
+    assert_eq!(plan.record.keys, report.stores.records[0].keys);
+    let absent_key = apply_plan(&backup, plan).state.list_absent_keys().next().unwrap();
+    assert_eq!((absent_key.ceiling, absent_key.sectors.unwrap().sectors), (100, SECTORS));
 }
 
 #[test]
-fn names_a_key_that_the_skip_exhausts() {
-    let log = add_heads(Fixture::new("h10w8", 1));
-    let error =
-        plan_without_stores(&create_report(log.wall_time_ms, None), &log, None).unwrap_err();
+fn tells_a_missing_key_from_a_live_one_of_its_name() {
+    let log = create_signed_ledger();
+    let mut report = create_report(Some(&log));
+    let missing =
+        RecordedKey { name: "firmware".into(), ..RecordedKey::from_ceiling(CeilingId([1; 7]), 9) };
+    edit_record(&mut report, |record| _ = record.merge_keys([missing]));
+    let error = plan_restore(&report, &log).unwrap_err();
     assert!(
-        matches!(&error, RecoveryError::UnacceptedKeyLoss(names) if names == "firmware"),
+        matches!(&error, RecoveryError::UnacceptedKeyLoss(names) if names == "firmware@01010101010101"),
         "{error}"
     );
 }
 
 #[test]
 fn asks_about_the_stores_unless_they_show_a_loss_or_a_process_has_survived() {
-    let log = add_heads(Fixture::with_lease(10));
-    let mut report = create_report(log.wall_time_ms, Some(&log));
-    let plan_asserting = |report: &ClusterReport, stores| {
-        plan_restore(report, &log, create_request(report, stores, None))
-    };
-    let error = plan_asserting(&report, StoresAssertion::Unstated).unwrap_err();
+    let log = create_signed_ledger();
+    let report = create_report(Some(&log));
+    let error = plan_request(&report, &log, RestoreRequest::default()).unwrap_err();
     assert!(matches!(error, RecoveryError::NeedsStoresAssertion), "{error}");
-    assert_eq!(get_start(&plan_asserting(&report, StoresAssertion::Intact).unwrap()).bounds, [100]);
-    report.nodes.has_continuous_uptime = true;
-    assert_eq!(
-        get_start(&plan_asserting(&report, StoresAssertion::Unstated).unwrap()).bounds,
-        [100]
+    let (mut with_survivor, mut with_loss) = (report.clone(), report);
+    with_survivor.nodes.has_continuous_uptime = true;
+    with_loss.stores.loss = Some(Loss::MissingEntry(log.get_mark().position));
+    for report in [with_survivor, with_loss] {
+        let plan = plan_request(&report, &log, RestoreRequest::default()).unwrap();
+        assert_eq!(get_start(&plan).bounds, [100]);
+    }
+}
+
+#[test]
+fn only_a_generation_goes_on_from_stores_that_are_empty_or_went_back() {
+    let earlier = create_signed_ledger();
+    let mut log = Fixture::replay(&earlier.entries);
+    log.accept_ceiling(200);
+    let lost_mark = Mark { hash: [1; 16], ..earlier.get_mark() };
+    let [mut heads_behind, mut low_ceilings, mut forked, mut sealed, mut skipped_by_time] =
+        [(); 5].map(|()| create_report(Some(&log)));
+    heads_behind.stores.heads = create_report(Some(&earlier)).stores.heads;
+    heads_behind.nodes.highest_commit = Some(log.get_mark().position);
+    edit_record(&mut low_ceilings, |record| record.keys[0].ceiling = 199);
+    forked.nodes.lost_marks.push(lost_mark);
+    edit_record(&mut sealed, |record| record.lost_mark = Some(lost_mark));
+    edit_record(&mut skipped_by_time, |record| record.lost_epoch = Some(log.get_next_epoch()));
+    for (report, expected, is_suspect) in [
+        (create_report(None), SealCause::StoresEmpty, false),
+        (heads_behind, SealCause::StoresRolledBack, false),
+        (low_ceilings, SealCause::StoresRolledBack, false),
+        (skipped_by_time, SealCause::StoresRolledBack, false),
+        (forked, SealCause::StoresRolledBack, true),
+        (sealed, SealCause::StoresRolledBack, true),
+    ] {
+        assert_sealed(plan_restore(&report, &log), expected);
+        let restored = apply_plan(&log, plan_generation(&report, &log, 1).unwrap());
+        let key = restored.get_key();
+        assert_eq!(get_free_leaves(&restored), 896..960);
+        assert_eq!((key.is_frozen, key.is_reuse_suspected), (is_suspect, is_suspect));
+    }
+}
+
+/// The claim can have missed a ceiling that only the confirming read found.
+#[test]
+fn ceiling_of_a_skip_proves_no_rollback_before_a_leader_has_written_it() {
+    let mut lost = create_signed_ledger();
+    let backup = Fixture::replay(&lost.entries);
+    lost.accept_ceiling(300);
+    let restored = apply_plan(&backup, plan_restore(&create_report(Some(&lost)), &backup).unwrap());
+    let mut report = create_report(Some(&restored));
+    edit_record(&mut report, |record| record.keys[0].ceiling = 100);
+    assert_sealed(plan_restore(&report, &restored), SealCause::StoresRolledBack);
+    edit_record(&mut report, |record| record.pending_restore = Some(record.owner));
+    assert_eq!(get_start(&plan_restore(&report, &restored).unwrap()).bounds, [300]);
+}
+
+#[test]
+fn seal_refuses_restores_in_its_generation_and_marks_older_data_in_the_next() {
+    let mut log = create_signed_ledger();
+    let backup = Fixture::replay(&log.entries);
+    let seal = Seal::MissingMark(Mark { hash: [1; 16], ..log.get_mark() });
+    log.apply_valid([Decision::Seal { seal, suspect_keys: vec![KEY], description: "".into() }]);
+    assert_sealed(plan_restore(&create_report(Some(&log)), &log), SealCause::StoresRolledBack);
+
+    let mut next = apply_plan(&log, plan_generation(&create_report(None), &log, 1).unwrap());
+    next.apply_valid([create_change(crate::state::AdminEvent::SetKeyFrozen {
+        key_index: KEY,
+        is_frozen: false,
+    })]);
+    let report = create_report(Some(&next));
+    assert!(!apply_plan(&next, plan_restore(&report, &next).unwrap()).get_key().is_frozen);
+    assert!(
+        apply_plan(&backup, plan_restore(&report, &backup).unwrap()).get_key().is_reuse_suspected
     );
 }
 
 #[test]
-fn trusts_no_stores_that_are_empty_or_behind_a_known_commit() {
-    let earlier = add_heads(Fixture::with_lease(10));
-    let mut log = Fixture::replay(&earlier.entries);
-    log.accept_ceiling(200);
-    let mut behind = create_report(log.wall_time_ms, Some(&earlier));
-    behind.nodes.highest_commit = Some(log.get_mark().position);
-    // The log and the heads have gone on past a commit of another history.
-    let mut overtaken = create_report(log.wall_time_ms, Some(&log));
-    overtaken.nodes.loss = Some(Loss::MissingEntry(earlier.get_mark().position));
-    let mut refilled = report_loss(&log);
-    Arc::make_mut(&mut refilled.stores.records[0]).lost_epoch = Some(log.get_next_epoch());
-    for (report, expected) in [
-        (create_report(log.wall_time_ms, None), SealCause::StoresEmpty),
-        (behind, SealCause::StoresRolledBack),
-        (overtaken, SealCause::StoresRolledBack),
-        (refilled, SealCause::StoresRolledBack),
-        (report_loss(&create_without_heads(&earlier)), SealCause::StoresRolledBack),
-    ] {
-        let request = create_request(&report, StoresAssertion::Intact, None);
-        assert_eq!(find_seal_cause(plan_restore(&report, &log, request)), Some(expected));
-        let plan = plan_without_stores(&report, &log, None).unwrap();
-        assert_eq!(get_start(&plan).bounds, [10 + BURST + 100 * MARGIN_SECONDS]);
+fn generations_get_disjoint_leaves_from_a_backup_of_any_age() {
+    for params in ["h10w8", "h5w8/h5w8"] {
+        let mut backups = vec![create_ledger(params, SectorState::Accepted(SECTORS))];
+        for (generation, backup_index, expected) in [(1, 0, 896..960), (2, 0, 960..992)] {
+            let backup = &backups[backup_index];
+            let plan = plan_generation(&create_report(None), backup, generation).unwrap();
+            assert_eq!(plan.description.losses[0].remaining_after, expected.end - expected.start);
+            let mut restored = apply_plan(backup, plan);
+            assert_eq!(get_free_leaves(&restored), expected, "{params}");
+            restored.assert_refused([restored.create_acceptance(expected.end + 1)]);
+            backups.push(restored);
+        }
+        for backup in &backups {
+            let restored =
+                apply_plan(backup, plan_generation(&create_report(None), backup, 3).unwrap());
+            let leaves = &restored.get_key().leaves;
+            assert_eq!((leaves.frontier, leaves.get_skipped()), (992, 992), "{params}");
+        }
     }
 }
 
 #[test]
-fn extends_the_record_of_a_restore_that_the_operator_denies() {
-    let log = add_heads(Fixture::with_lease(10));
-    let mut report = create_report(log.wall_time_ms + 100_000, Some(&log));
-    let record = Arc::make_mut(&mut report.stores.records[0]);
-    (record.owner.number, record.keys[0].ceiling) = (log.wall_time_ms + 90_000, 15_000);
-    let plan = plan_without_stores(&report, &log, None).unwrap();
-    assert_eq!(get_start(&plan).bounds, [15_000 + 100 * (10 + MARGIN_SECONDS)]);
+fn refuses_a_generation_that_the_data_a_node_or_a_store_shows() {
+    let backup = create_signed_ledger();
+    let plan = plan_generation(&create_report(None), &backup, 2).unwrap();
+    let (claim, used) = (plan.record.clone(), apply_plan(&backup, plan));
+    let position = used.get_mark().position;
+    let [mut signer, mut replica, mut head, mut record, mut copy, mut interrupted] =
+        [(); 6].map(|()| create_report(None));
+    signer.nodes.highest_commit = Some(position);
+    replica.nodes.participants[1].last = Some(position);
+    head.stores.heads = create_report(Some(&used)).stores.heads;
+    set_record(&mut record, Record { pending_restore: None, ..claim.clone() });
+    copy.stores.own_records.push(claim.clone().into());
+    for (report, log) in [signer, replica, head, record, copy]
+        .map(|report| (report, &backup))
+        .into_iter()
+        .chain([(create_report(None), &used)])
+    {
+        for generation in [1, 2] {
+            let error = plan_generation(&report, log, generation).unwrap_err();
+            assert!(
+                matches!(error, RecoveryError::UsedGeneration { min_generation: 3, .. }),
+                "{error}"
+            );
+        }
+        plan_generation(&report, log, 3).unwrap();
+    }
+
+    set_record(&mut interrupted, claim.clone());
+    plan_generation(&interrupted, &backup, 1).unwrap_err();
+    let repeated = plan_generation(&interrupted, &backup, 2).unwrap();
+    assert!(
+        repeated.description.epoch > claim.owner && repeated.record.set_number > claim.set_number
+    );
+    assert_eq!(get_start(&repeated).bounds, [960]);
+    for generation in [0, 32] {
+        let request =
+            RestoreRequest { stores: StoresAssertion::Lost, ..create_request(generation) };
+        let error = plan_request(&create_report(None), &backup, request).unwrap_err();
+        assert!(matches!(error, RecoveryError::InvalidGeneration(_)), "{error}");
+    }
 }
 
 #[test]
-fn refuses_every_recovery_on_retired_or_silent_stores() {
-    let log = add_heads(Fixture::with_lease(10));
-    let mut retired = create_report(log.wall_time_ms, Some(&log));
+fn restore_adopts_the_generation_of_the_stores_and_refuses_later_data() {
+    let backup = create_signed_ledger();
+    let without_key = Fixture::replay(&backup.entries[..1]);
+    let next =
+        apply_plan(&without_key, plan_generation(&create_report(None), &without_key, 1).unwrap());
+    let rescued = apply_plan(&backup, plan_restore(&create_report(Some(&next)), &backup).unwrap());
+    assert_eq!((rescued.state.get_generation(), get_free_leaves(&rescued)), (1, 896..960));
+
+    let error = plan_restore(&create_report(Some(&backup)), &rescued).unwrap_err();
+    assert!(matches!(error, RecoveryError::LaterGeneration { shown: 1, .. }), "{error}");
+    let mut claimed = create_report(Some(&backup));
+    claimed.stores.heads[0].as_mut().unwrap().vote.term.epoch = next.state.header.epoch;
+    let error = plan_restore(&claimed, &backup).unwrap_err();
+    assert!(matches!(error, RecoveryError::LaterGeneration { shown: 1, .. }), "{error}");
+}
+
+#[test]
+fn restore_adopts_the_sectors_in_the_records_over_unaccepted_ones() {
+    let other_sectors = Sectors { recovery_start: 1000, ..SECTORS };
+    let report = create_report(Some(&create_ledger("h10w8", SectorState::Placed(other_sectors))));
+    for state in [SectorState::Unplaced, SectorState::Placed(SECTORS)] {
+        let log = create_ledger("h10w8", state);
+        let restored = apply_plan(&log, plan_restore(&report, &log).unwrap());
+        assert_eq!(restored.get_key().sectors, SectorState::Placed(other_sectors));
+        assert_eq!(get_free_leaves(&restored), 0..1000);
+    }
+
+    let (log, mut report) = (create_ledger("h10w8", SectorState::Accepted(SECTORS)), report);
+    let later = RecordedSectors { epoch: log.get_next_epoch(), sectors: other_sectors };
+    edit_record(&mut report, |record| record.keys[0].sectors = Some(later));
+    assert_sealed(plan_restore(&report, &log), SealCause::StoresRolledBack);
+}
+
+#[test]
+fn key_without_accepted_sectors_gets_no_leaf_in_a_generation_until_later_data_rescues_it() {
+    let later_backup = create_signed_ledger();
+    for state in [SectorState::Unplaced, SectorState::Placed(SECTORS)] {
+        // The surviving record may hold sectors that were never accepted.
+        let (log, report) = (create_ledger("h10w8", state), create_report(Some(&later_backup)));
+        let request =
+            RestoreRequest { accepted_key_losses: Appended::default(), ..create_request(1) };
+        let error = plan_request(&report, &log, request).unwrap_err();
+        assert!(
+            matches!(&error, RecoveryError::UnacceptedKeyLoss(names) if names == "firmware"),
+            "{error}"
+        );
+
+        let plan = plan_generation(&report, &log, 1).unwrap();
+        assert_eq!(plan.description.keys_without_sectors.0, ["firmware"]);
+        let mut opened = apply_plan(&log, plan);
+        assert_eq!(get_free_leaves(&opened), 1024..1024);
+        opened.assert_refused([Decision::SetSectors(vec![(KEY, SectorState::Placed(SECTORS))])]);
+        let plan = plan_restore(&create_report(Some(&opened)), &later_backup).unwrap();
+        assert_eq!(get_free_leaves(&apply_plan(&later_backup, plan)), 896..960);
+    }
+}
+
+/// Release 0.4.0 can have passed sectors that only a minority of the records held.
+#[test]
+fn generation_skips_to_a_ceiling_beyond_the_start_of_its_sector() {
+    let log = create_ledger("h10w8", SectorState::Unplaced);
+    let mut report = create_report(Some(&create_ledger("h10w8", SectorState::Placed(SECTORS))));
+    edit_record(&mut report, |record| record.keys[0].ceiling = 900);
+    let mut restored = apply_plan(&log, plan_restore(&report, &log).unwrap());
+    assert_eq!(get_free_leaves(&restored), 900..900);
+    restored.apply_valid([Decision::SetSectors(vec![(KEY, SectorState::Accepted(SECTORS))])]);
+    let plan = plan_generation(&create_report(None), &restored, 1).unwrap();
+    assert_eq!(get_free_leaves(&apply_plan(&restored, plan)), 900..960);
+}
+
+#[test]
+fn data_of_release_0_1_0_opens_only_in_a_generation() {
+    let mut log = Fixture::with_lease(10);
+    let report = create_report(Some(&create_signed_ledger()));
+    log.state.header.cluster_version = PROVISIONAL_VERSION;
+    assert!(matches!(plan_restore(&report, &log), Err(RecoveryError::DataIgnoresStores)));
+    let plan = plan_generation(&create_report(None), &log, 1).unwrap();
+    assert_eq!(get_start(&plan).bounds, [1 << 15]);
+}
+
+#[test]
+fn refuses_a_restore_on_retired_or_silent_stores_and_beside_an_earlier_release() {
+    let log = create_signed_ledger();
+    let [mut retired, mut silent, mut mixed] = [(); 3].map(|()| create_report(Some(&log)));
     retired.stores.moved_records = std::mem::take(&mut retired.stores.records);
     // The move kept the first store, whose record names no successor.
     retired.stores.moved_records.push(retired.stores.moved_records[0].clone());
     Arc::make_mut(&mut retired.stores.moved_records[1]).successor_urls = Some(vec!["new".into()]);
-    let mut silent = create_report(log.wall_time_ms, Some(&log));
+    let error = plan_restore(&retired, &log).unwrap_err();
+    assert!(matches!(&error, RecoveryError::StoresMovedTo(urls) if urls == &["new"]), "{error}");
     silent.stores.heads.truncate(1);
-    for stores in [None, Some(StoresAssertion::Intact), Some(StoresAssertion::Lost)] {
-        let plan_recovery = |report| match stores {
-            Some(stores) => plan_restore(report, &log, create_request(report, stores, None)),
-            None => plan_start(report, &log, Recovery::Refill(Default::default())),
-        };
-        let error = plan_recovery(&retired).unwrap_err();
-        assert!(
-            matches!(&error, RecoveryError::StoresMovedTo(urls) if urls == &["new"]),
-            "{error}"
-        );
-        assert_eq!(find_seal_cause(plan_recovery(&silent)), Some(SealCause::StoresUnavailable));
-    }
-}
-
-#[test]
-fn refill_skips_nothing_and_needs_intact_disks_a_survivor_and_every_store() {
-    let log = add_heads(Fixture::with_lease(10));
-    let mut report = create_report(log.wall_time_ms, None);
-    report.nodes.has_continuous_uptime = true;
-    report.nodes.participants[0].is_quorum_eligible = false;
-    let plan = plan_start(&report, &log, Recovery::Refill(Default::default())).unwrap();
-    assert!(get_start(&plan).bounds.is_empty() && plan.creates_records && plan.needs_all_stores);
-    assert_eq!(plan.record.keys[0].ceiling, 100);
-
-    const LOSS: Loss = Loss::LaterEpoch(Epoch { number: 1, nonce: 0 });
-    let too_few_disks = SealCause::TooFewDisks { eligible_count: 1, replica_count: 3 };
-    type Edit = fn(&mut ClusterReport);
-    let cases: [(Edit, RecoveryError); 5] = [
-        (|report| report.nodes.has_continuous_uptime = false, RecoveryError::NeedsContinuousUptime),
-        (|report| report.nodes.participants[1].is_quorum_eligible = false, too_few_disks.into()),
-        (|report| report.nodes.loss = Some(LOSS), SealCause::RolledBack(LOSS).into()),
-        (|report| report.stores.loss = Some(LOSS), SealCause::RolledBack(LOSS).into()),
-        (|report| report.stores.heads.truncate(2), RecoveryError::NeedsAllStores),
-    ];
-    for (edit_report, expected) in cases {
-        let mut report = report.clone();
-        edit_report(&mut report);
-        let error = plan_start(&report, &log, Recovery::Refill(Default::default())).unwrap_err();
-        assert_eq!(error.to_string(), expected.to_string());
+    mixed.nodes.common_version = 4;
+    for generation in [0, 1] {
+        assert_sealed(plan_generation(&silent, &log, generation), SealCause::StoresUnavailable);
+        assert!(matches!(
+            plan_generation(&mixed, &log, generation),
+            Err(RecoveryError::EarlierRelease)
+        ));
     }
 }
 
 #[test]
 fn bootstrap_needs_empty_replicas_and_unused_stores() {
-    let (empty, used) = (Fixture::replay(&[]), add_heads(Fixture::with_lease(10)));
+    let (empty, used) = (Fixture::replay(&[]), create_signed_ledger());
     let find_error = |report: &ClusterReport| {
         plan_start(report, &empty, Recovery::Bootstrap { admin_token_hash: ADMIN_TOKEN }).err()
     };
-    let mut report = create_report(used.wall_time_ms, Some(&used));
+    let mut report = create_report(Some(&used));
     assert!(matches!(find_error(&report), Some(RecoveryError::StoreHasRecord(_))));
     (report.stores.records, report.stores.empty_count) = (Vec::new(), 1);
     assert!(matches!(find_error(&report), Some(RecoveryError::StoreHasRecord(_))));
@@ -405,223 +508,33 @@ fn bootstrap_needs_empty_replicas_and_unused_stores() {
 }
 
 #[test]
-fn reuses_no_leaf_or_tree_across_restores_in_any_order_without_stores() {
-    let mut current = add_heads(Fixture::new("h10w8/h10w8", 500));
-    let (mut backups, mut receipt) = (vec![current.entries.clone()], None);
-    for backup_index in [0, 0, 1, 3, 2, 0, 6] {
-        lease_at_max_rate(&mut current, 3);
-        backups.push(current.entries.clone());
-        lease_at_max_rate(&mut current, 40);
-        let (report, used_end) =
-            (create_report(current.wall_time_ms, None), current.get_key().get_certified_end());
-        current = Fixture::replay(&backups[backup_index]);
-        let plan = plan_without_stores(&report, &current, receipt.as_ref()).unwrap();
-        assert!(
-            get_start(&plan).bounds[0] >= used_end,
-            "{:?} is below {used_end}",
-            get_start(&plan).bounds
-        );
-        (current.wall_time_ms, receipt) =
-            (report.nodes.wall_time_ms, plan.description.receipt.clone());
-        current.start_epoch(get_start(&plan));
-    }
-}
-
-#[test]
-fn skips_by_the_time_from_the_last_possible_branch_to_stopped_at() {
-    let mut log = add_heads(Fixture::new("h20w8", 100));
-    log.accept_ceiling(0);
-    let accepted_time_ms = log.wall_time_ms;
-    log.advance_time(5000);
-    // Without heads, a lost history may have branched off before the last entry.
-    for (log, covered_seconds) in [(create_without_heads(&log), 0), (log, 5)] {
-        let mut report = create_report(accepted_time_ms + 3_600_000, None);
-        let plan_until = |report: &ClusterReport, stopped_at_ms| {
-            let request = RestoreRequest {
-                stopped_at_ms,
-                ..create_request(report, StoresAssertion::Lost, None)
-            };
-            plan_restore(report, &log, request).map(|plan| get_start(&plan).bounds[0])
-        };
-        let compute_bound =
-            |seconds: u64| BURST + 100 * (seconds - covered_seconds + MARGIN_SECONDS);
-        assert_eq!(plan_until(&report, None).unwrap(), compute_bound(3600));
-        let stopped_at_ms = Some(accepted_time_ms + 60_000);
-        assert_eq!(plan_until(&report, stopped_at_ms).unwrap(), compute_bound(60));
-        report.nodes.observed.activity_time_ms = accepted_time_ms + 61_000;
-        assert!(matches!(
-            plan_until(&report, stopped_at_ms),
-            Err(RecoveryError::TimeSkip(TimeSkipError::LaterActivity(1000)))
-        ));
-    }
-}
-
-#[test]
-fn refuses_a_missing_older_or_edited_receipt() {
-    let log = add_heads(Fixture::with_lease(10));
-    let [older, latest] = [1000, 2000].map(|delay_ms| {
-        plan_without_stores(&create_report(log.wall_time_ms + delay_ms, None), &log, None)
-            .unwrap()
-            .description
-            .receipt
-            .unwrap()
-    });
-    let mut edited = latest.clone();
-    edited.keys[0].ceiling -= 1;
-    let mut report = create_report(log.wall_time_ms + 3000, None);
-    report.nodes.observed.last_restore = Some(latest.epoch);
-    let find_error = |receipt| match plan_without_stores(&report, &log, receipt) {
-        Err(RecoveryError::TimeSkip(error)) => Some(error),
-        result => result.map(|_| None).unwrap(),
-    };
-    assert!(matches!(find_error(None), Some(TimeSkipError::EarlierRestore(_))));
-    assert!(matches!(find_error(Some(&older)), Some(TimeSkipError::StaleReceipt { .. })));
-    assert!(matches!(find_error(Some(&edited)), Some(TimeSkipError::Checksum)));
-    assert!(find_error(Some(&latest)).is_none());
-}
-
-#[test]
-fn data_without_heads_skips_to_the_ceilings_and_its_restore_voids_bindings() {
-    let log = create_without_heads(&add_heads(Fixture::with_lease(10)));
-    let report = create_report(log.wall_time_ms, Some(&log));
-    let plan = plan_start(&report, &log, UPGRADE).unwrap();
-    assert_eq!((get_start(&plan).bounds, plan.description.voids_bindings), (vec![100], false));
-    assert!(plan_with_stores(&report_loss(&log), &log).description.voids_bindings);
-    let cause = find_seal_cause(plan_start(&report_loss(&log), &log, UPGRADE));
-    assert!(matches!(cause, Some(SealCause::RolledBack(_))), "{cause:?}");
-}
-
-#[test]
-fn notices_stores_without_heads_that_went_back_in_the_epoch_after_their_loss() {
-    let mut log = add_heads(Fixture::new("h10w8", 1));
-    let mut report = create_report(log.wall_time_ms, Some(&create_without_heads(&log)));
-    Arc::make_mut(&mut report.stores.records[0]).lost_epoch = Some(log.state.header.epoch);
-    assert_eq!(find_seal_cause(plan_start(&report, &create_without_heads(&log), UPGRADE)), None);
-    log.advance_time(1000);
-    log.accept_ceiling(9);
-    let result = plan_start(&report, &create_without_heads(&log), UPGRADE);
-    assert_eq!(find_seal_cause(result), Some(SealCause::StoresRolledBack));
-}
-
-#[test]
-fn upgrade_from_0_1_0_needs_unused_stores_and_records_each_frontier() {
-    let source = add_heads(Fixture::with_lease(10));
-    let log = create_provisional(&source);
-    let plan = plan_start(&create_report(log.wall_time_ms, None), &log, UPGRADE).unwrap();
-    assert_eq!(plan.record.keys[0].ceiling, 10);
-    for upgraded in [create_without_heads(&source), source] {
-        let error = plan_start(&create_report(log.wall_time_ms, Some(&upgraded)), &log, UPGRADE)
-            .unwrap_err();
-        assert!(matches!(error, RecoveryError::StoresUsedSinceUpgrade), "{error}");
-    }
-}
-
-/// Release 0.1.0 ignores the stores, and may have run again after the upgrade.
-#[test]
-fn restores_data_of_0_1_0_by_time_whatever_the_stores_hold() {
-    let source = add_heads(Fixture::with_lease(10));
-    let log = create_provisional(&source);
-    for report in [
-        create_report(log.wall_time_ms, None),
-        report_loss(&Fixture::replay(&source.entries[..1])),
-        report_loss(&source),
-    ] {
-        let plan = plan_with_stores(&report, &log);
-        assert_eq!(get_start(&plan).bounds, [10 + BURST + 100 * MARGIN_SECONDS]);
-    }
-}
-
-#[test]
-fn upgrade_gives_replicas_with_different_known_commits_the_same_state() {
-    let source = add_heads(Fixture::with_lease(10));
-    let states = [0, 1].map(|age_ms| {
-        let mut log = create_provisional(&source);
-        log.state.header.accepted.wall_time_ms -= age_ms;
-        log.start_epoch(get_start(
-            &plan_start(&create_report(log.wall_time_ms, None), &log, UPGRADE).unwrap(),
-        ));
-        log.state.encode()
-    });
-    assert!(states[0] == states[1]);
-}
-
-/// Release 0.1.0 certified trees above the frontier, so the upgrade's ceiling is below them.
-#[test]
-fn never_certifies_a_tree_again_that_release_0_1_0_certified_ahead() {
-    let mut source = add_heads(Fixture::new("h10w8/h5w8", 1));
-    source.certify_trees(64);
-    let early_backup = create_provisional(&source);
-    source.certify_trees(BURST);
-    let mut upgraded = create_provisional(&source);
-    let plan = plan_start(&create_report(source.wall_time_ms, None), &upgraded, UPGRADE).unwrap();
-    upgraded.start_epoch(get_start(&plan));
-    assert_eq!(upgraded.get_key().leaves.get_skipped(), 0);
-
-    let bound = get_start(&plan_with_stores(&report_loss(&upgraded), &early_backup)).bounds[0];
-    assert!(bound >= upgraded.get_key().get_certified_end(), "bound {bound}");
-    // The lost history may also have leased a burst, and certified another above that.
-    assert!(bound >= 2 * BURST, "bound {bound}");
-}
-
-#[test]
-fn trusts_heads_that_hold_a_lost_mark_whatever_its_time() {
-    let mut lost = Fixture::with_lease(10);
-    let mut backup = Fixture::replay(&lost.entries);
+fn restore_covers_the_marks_up_to_the_highest_head_and_a_generation_covers_all() {
+    let mut lost = create_signed_ledger();
+    let backup = Fixture::replay(&lost.entries);
     lost.advance_time(1000);
-    for fixture in [&mut backup, &mut lost] {
-        fixture.state.header.cluster_version = HEADS_VERSION;
-    }
-    let mut report = report_loss(&lost);
-    report.nodes.lost_marks.push(AnsweredMark { mark: lost.get_mark(), wall_time_ms: 1 });
-    assert_eq!(get_start(&plan_with_stores(&report, &backup)).bounds, [100]);
-}
+    let (mut report, claimed) = (create_report(Some(&lost)), lost.get_mark());
+    report.nodes.lost_marks.push(claimed);
+    lost.advance_time(1000);
+    let (restored, later) =
+        (apply_plan(&backup, plan_restore(&report, &backup).unwrap()), lost.get_mark());
+    assert!(
+        restored.state.is_covered(claimed.position) && !restored.state.is_covered(later.position)
+    );
 
-/// Returns a history of cluster version 4 that has signed with its key.
-fn create_signed_history() -> Fixture {
-    let mut fixture = Fixture::with_lease(4);
-    fixture.apply_valid([Decision::RaiseVersion { cluster_version: EXTENSION_4_VERSION }]);
-    fixture.sign_one("first", Verdict::Bind(0)).unwrap();
-    fixture
-}
-
-fn is_suspect_after_skip(report: &ClusterReport, mut log: Fixture) -> bool {
-    let plan = plan_without_stores(report, &log, None).unwrap();
-    log.apply_valid(plan.decisions);
-    log.get_key().is_frozen && log.get_key().is_reuse_suspected
-}
-
-#[test]
-fn suspects_a_key_on_a_mark_that_arrives_after_the_seal() {
-    let mut log = create_signed_history();
-    let create_lost_mark = |byte| Mark { hash: [byte; 16], ..log.get_mark() };
-    let (seal, mark) = (Seal::MissingMark(create_lost_mark(1)), create_lost_mark(2));
-    log.apply_valid([Decision::Seal { seal, suspect_keys: Vec::new(), description: "".into() }]);
-    let mut report = report_loss(&log);
-    assert!(!is_suspect_after_skip(&report, Fixture::replay(&log.entries)));
-    report.nodes.lost_marks.push(AnsweredMark { mark, wall_time_ms: 0 });
-    assert!(is_suspect_after_skip(&report, log));
-}
-
-#[test]
-fn distrusts_stores_whose_history_repeated_the_kept_ballot() {
-    let log = create_signed_history();
-    let mut report = report_loss(&log);
-    report.stores.conflicting_mark = Some(Mark { hash: [1; 16], ..log.get_mark() });
-    let result =
-        plan_restore(&report, &log, create_request(&report, StoresAssertion::Intact, None));
-    assert_eq!(find_seal_cause(result), Some(SealCause::StoresRolledBack));
-    assert!(is_suspect_after_skip(&report, log));
+    let next = apply_plan(&backup, plan_generation(&create_report(None), &backup, 1).unwrap());
+    let mut future = later.position;
+    future.term.epoch = Epoch::from_generation(0, u64::MAX);
+    assert!(next.state.is_covered(future) && !next.state.is_covered(next.get_mark().position));
 }
 
 #[test]
 fn destroys_an_undecided_fork_only_if_the_operator_names_its_replica() {
-    let log = create_signed_history();
-    let mut report = report_loss(&log);
+    let log = create_signed_ledger();
+    let (mut report, mut request) = (create_report(Some(&log)), create_request(0));
     report.nodes.forked_replicas = vec![Slot(2)];
-    let mut request = create_request(&report, StoresAssertion::Intact, None);
     request.abandoned_replicas.0.push(Slot(1).to_string());
-    let result = plan_restore(&report, &log, request.clone());
+    let result = plan_request(&report, &log, request.clone());
     assert!(matches!(result, Err(RecoveryError::UndecidedFork(names)) if names == "ledger-2"));
     request.abandoned_replicas.0.push(Slot(2).to_string());
-    assert!(plan_restore(&report, &log, request).is_ok());
+    assert!(plan_request(&report, &log, request).is_ok());
 }

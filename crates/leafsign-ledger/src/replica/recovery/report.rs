@@ -6,10 +6,10 @@ use leafsign_protocol::{Epoch, LogPosition, Mark, Slot};
 
 use crate::Timing;
 use crate::consensus::{Members, is_majority};
-use crate::replica::messages::{AnsweredMark, DiskReport, ObservedMarks};
+use crate::replica::messages::{DiskReport, ObservedMarks};
 use crate::replica::seal_cause::Loss;
 use crate::reservations::{
-    Content, Head, Lineage, Record, RecordSet, RecordState, compute_store_ids,
+    Content, Head, Record, RecordFormat, RecordSet, RecordState, compute_store_ids,
 };
 
 /// Everything that the coordinator of a cold start knows when it decides.
@@ -31,12 +31,7 @@ pub struct NodeReport {
     pub higher_replica: Option<Slot>,
     /// The voters that have marked another fork of this log's last ballot, which may be committed.
     pub forked_replicas: Vec<Slot>,
-    pub skewed_replicas: Vec<Slot>,
-    /// Replicas whose frames are too old to confirm their clocks.
-    pub delayed_replicas: Vec<Slot>,
     pub observed: ObservedMarks,
-    /// Whether a connected signer's clock agrees.
-    pub has_signer: bool,
     /// Whether a node's process has served, and has seen no clock gap since (S7).
     pub has_continuous_uptime: bool,
     pub loss: Option<Loss>,
@@ -47,8 +42,8 @@ pub struct NodeReport {
     /// The log's voters, if all of them have heads and `highest_commit` is of the log's last epoch.
     /// A cold start, or the switch to heads, may have created their heads after an earlier commit.
     pub voters: Option<Arc<Members>>,
-    /// The answers of the histories that this log lacks.
-    pub lost_marks: Vec<AnsweredMark>,
+    /// The committed marks that this log lacks.
+    pub lost_marks: Vec<Mark>,
     /// The highest cluster version that every answering replica supports.
     pub common_version: u32,
 }
@@ -57,26 +52,20 @@ pub struct NodeReport {
 #[derive(Clone, Debug, Default)]
 pub struct StoresReport {
     pub store_count: usize,
-    /// Of this cluster, or of any cluster if the log has no history. All have one generation.
+    /// Of this cluster, or of any cluster if the log has no history. All have one set number.
     pub records: Vec<Arc<Record>>,
     /// That of `records`, or of the claim that has replaced them.
-    pub generation: Option<u64>,
+    pub set_number: Option<u64>,
     pub empty_count: usize,
     pub moved_records: Vec<Arc<Record>>,
-    /// For a skip by time: this cluster's record in each store that the log or another record names.
-    pub old_records: Vec<Arc<Record>>,
-    /// The record of the highest generation, in these stores and in those of the heads.
+    /// Every record of this cluster in these stores, also an outdated or a copied one.
+    pub own_records: Vec<Arc<Record>>,
+    /// The record of the highest set number, in these stores and in those of the heads.
     pub latest_record: Option<Arc<Record>>,
-    /// What stands in `records` for those that an interrupted move has not filled.
-    pub inherited_record: Option<Record>,
     /// For each slot whose store answers, its head unless that is missing.
     pub heads: Vec<Option<Head>>,
-    /// The count of slots whose head may be in a previous store that fails.
-    pub unreachable_head_count: usize,
     /// A mark in a head or a record that the log lacks.
     pub loss: Option<Loss>,
-    /// A mark in the lineage that the kept entries lack, although they go beyond its position.
-    pub conflicting_mark: Option<Mark>,
 }
 
 /// What the heads show about their stores.
@@ -87,14 +76,6 @@ pub enum HeadsAssessment {
     Current,
     /// A majority lacks an entry that a majority has held, so the stores were rolled back.
     Behind,
-}
-
-impl ClusterReport {
-    /// Returns whether the heads in unreachable previous stores are too few to hide a commit.
-    pub fn has_located_most_heads(&self) -> bool {
-        let replica_count = self.nodes.replica_count;
-        is_majority(usize::from(replica_count) - self.stores.unreachable_head_count, replica_count)
-    }
 }
 
 impl NodeReport {
@@ -129,17 +110,22 @@ impl StoresReport {
         origin: Option<Epoch>,
         contents: impl Iterator<Item = (u64, &'a Content)> + Clone,
     ) -> Self {
-        let classify = |(store_id, content), generation| {
-            classify_for_claim(set, store_id, content, origin, generation)
+        let classify = |(store_id, content), set_number| {
+            classify_for_claim(set, store_id, content, origin, set_number)
         };
-        let generations = contents.clone().filter_map(|content| match classify(content, 0) {
-            RecordState::Valid(record) => Some(record.generation),
+        let set_numbers = contents.clone().filter_map(|content| match classify(content, 0) {
+            RecordState::Valid(record) => Some(record.set_number),
             _ => None,
         });
-        let generation = generations.max();
-        let mut report = Self { store_count: set.get_store_count(), generation, ..Self::default() };
+        let set_number = set_numbers.max();
+        let mut report = Self { store_count: set.get_store_count(), set_number, ..Self::default() };
         for content in contents {
-            match classify(content, generation.unwrap_or(0)) {
+            if let Content::Record(record) = content.1
+                && Some(record.origin) == origin
+            {
+                report.own_records.push(record.clone());
+            }
+            match classify(content, set_number.unwrap_or(0)) {
                 RecordState::Valid(record) => report.records.push(record.clone()),
                 RecordState::Moved(record) => report.moved_records.push(record.clone()),
                 RecordState::Empty => report.empty_count += 1,
@@ -157,21 +143,9 @@ impl StoresReport {
         self.heads.iter().flatten()
     }
 
-    pub fn merge_lineages(&self) -> Lineage {
-        let mut lineage = Lineage::default();
-        self.records.iter().for_each(|record| lineage.merge(&record.lineage));
-        // A seal is a fact about the keys, so it also counts in stores that are no longer used.
-        for record in self.moved_records.iter().chain(&self.old_records) {
-            lineage.seals.merge(&record.lineage.seals);
-        }
-        lineage
-    }
-
-    /// Returns the lineage with the restarts that only the heads show.
-    pub fn complete_lineage(&self) -> Lineage {
-        let mut lineage = self.merge_lineages();
-        lineage.add_head_ranges(self.list_heads());
-        lineage
+    /// Returns the generation of `records`.
+    pub fn get_generation(&self) -> u8 {
+        self.records.iter().map(|record| record.owner.get_generation()).max().unwrap_or(0)
     }
 
     pub fn find_highest_mark(&self) -> Option<LogPosition> {
@@ -180,23 +154,16 @@ impl StoresReport {
 
     /// Returns the highest mark, unless a head that may have held a higher one is missing.
     pub fn find_covered_position(&self) -> Option<LogPosition> {
-        let has_all_marks = self.records.iter().all(|record| !record.is_format_1)
+        let has_all_marks = self.records.iter().all(|record| record.format != RecordFormat::V1)
             && self.heads.iter().all(|head| head.is_some_and(|head| head.mark.is_some()));
         self.find_highest_mark().filter(|_| has_all_marks)
     }
 
     /// Returns the highest epoch that has claimed a record or a head.
     pub fn find_highest_epoch(&self) -> Option<Epoch> {
-        let owners = self.records.iter().chain(&self.moved_records).map(|record| record.owner);
+        let records = self.records.iter().chain(&self.moved_records).chain(&self.own_records);
+        let owners = records.map(|record| record.owner);
         owners.chain(self.list_heads().map(|head| head.vote.term.epoch)).max()
-    }
-
-    /// Returns whether the restore of `epoch` has claimed these stores, and has logged nothing.
-    pub fn is_restore_pending(&self, epoch: Epoch) -> bool {
-        let records = self.records.iter();
-        let records = records.filter(|record| record.list_pending_restores().any(|it| it == epoch));
-        self.is_majority(records.count())
-            && self.find_highest_mark().is_none_or(|position| position.term.epoch < epoch)
     }
 
     /// Returns when a ledger last wrote a mark to the stores.
@@ -214,9 +181,9 @@ pub fn classify_for_claim<'a>(
     store_id: u64,
     content: &'a Content,
     origin: Option<Epoch>,
-    generation: u64,
+    set_number: u64,
 ) -> RecordState<'a> {
-    match set.classify_record(store_id, Some(content), origin, generation) {
+    match set.classify_record(store_id, Some(content), origin, set_number) {
         RecordState::Moved(record)
             if record.successor_urls.as_deref().map(compute_store_ids).as_ref()
                 == Some(set.get_store_ids()) =>

@@ -1,10 +1,8 @@
-use leafsign_protocol::{Ballot, LogPosition, Mark, ReplicaId, Slot, Term};
+use leafsign_protocol::{Ballot, LogPosition, Mark, ReplicaId, Sectors, Slot, Term};
 
 use super::*;
 use crate::KeyEncryptionKey;
-use crate::reservations::ceiling_id::SeedId;
 use crate::reservations::envelope::{FormatError, TAG_BYTES, append_tag};
-use crate::reservations::term_jumps::{TermJump, TermJumps};
 
 /// The record that `leafsign dev` of release 0.2.0 wrote for two keys, and its key-encryption key.
 const RELEASED_RECORD: &[u8] = include_bytes!("../../../tests/data/record-format-1");
@@ -18,7 +16,6 @@ const MAX_MARK: Mark = Mark {
     position: LogPosition { term: MAX_TERM, leader: MAX_ID, index: u64::MAX },
     hash: [9; 16],
 };
-const MAX_JUMP: TermJump = TermJump { previous: MAX_MARK.position, term: MAX_TERM };
 const HEAD: Head = Head {
     origin: ORIGIN,
     store_id: u64::MAX,
@@ -28,13 +25,10 @@ const HEAD: Head = Head {
     marked_at_ms: 5,
     counter: 6,
     excludes_release_0_3: true,
-    term_jumps: TermJumps { first_unrecorded: Some(MAX_JUMP), latest: Some(MAX_JUMP) },
 };
 
 /// Returns a record whose header is as long as one can be.
 fn create_record() -> Record {
-    let mut lineage = crate::reservations::Lineage::default();
-    lineage.add_mark(MAX_MARK);
     Record {
         origin: MAX_EPOCH,
         store_id: u64::MAX,
@@ -44,22 +38,24 @@ fn create_record() -> Record {
         term: Some(RecordedTerm { ballot: MAX_BALLOT, previous: MAX_MARK }),
         pending_restore: Some(MAX_EPOCH),
         lost_epoch: Some(MAX_EPOCH),
-        is_format_1: false,
+        format: RecordFormat::V3,
         keys: vec![RecordedKey {
             id: CeilingId([1; 7]),
             ceiling: 7,
             name: "firmware".into(),
             seed_id: Some(SeedId([2; 8])),
+            sectors: Some(create_sectors(MAX_EPOCH, 896)),
         }],
-        generation: 3,
+        set_number: 3,
         successor_urls: Some(vec!["s3://bucket/prefix".into()]),
         resumed_epoch: Some(ORIGIN),
         head_urls: vec!["s3://bucket/earlier".into()],
-        lineage,
-        earlier_pending_restores: vec![ORIGIN],
-        known_urls: vec!["s3://bucket/unretired".into()],
-        committed_time_skip: Some(ORIGIN),
+        lost_mark: Some(MAX_MARK),
     }
+}
+
+fn create_sectors(epoch: Epoch, recovery_start: u64) -> RecordedSectors {
+    RecordedSectors { epoch, sectors: Sectors { first_generation: 0, recovery_start } }
 }
 
 fn create_redirect() -> HeadRedirect {
@@ -94,7 +90,7 @@ fn keeps_the_formats_of_release_0_3_until_a_head_excludes_it() {
 
 #[test]
 fn refuses_every_bit_flip_truncation_and_extension() {
-    let (key, format_1) = (create_key(), Record { is_format_1: true, ..create_record() });
+    let (key, format_1) = (create_key(), Record { format: RecordFormat::V1, ..create_record() });
     for (name, bytes) in [
         (ObjectName::Head(4), HEAD.encode(&key)),
         (ObjectName::Head(4), create_redirect().encode(&key)),
@@ -132,14 +128,14 @@ fn refuses_another_key_another_name_and_a_later_format() {
     };
     let [head, record] = [HEAD.encode(&key), create_record().encode(&key)].map(raise_version);
     assert_eq!(Head::decode(&head, &key), Err(FormatError::UnsupportedVersion(130)));
-    assert_eq!(Record::decode(&record, &key), Err(FormatError::UnsupportedVersion(3)));
+    assert_eq!(Record::decode(&record, &key), Err(FormatError::UnsupportedVersion(4)));
 }
 
 #[test]
 fn reads_and_rewrites_a_record_of_release_0_2_0_byte_for_byte() {
     let key = KeyEncryptionKey::new(&hex::FromHex::from_hex(RELEASED_KEY.trim()).unwrap());
     let record = Record::decode(RELEASED_RECORD, key.get_record_key()).unwrap();
-    assert!(record.is_format_1 && record.mark.is_some() && record.term.is_some());
+    assert!(record.format == RecordFormat::V1 && record.mark.is_some() && record.term.is_some());
     assert_eq!(record.store_ids, [record.store_id].into());
     // `key list` showed 2 and 1 spent leaves, and 16,446 and 4 reserved ones.
     assert_eq!(Vec::from_iter(record.keys.iter().map(|key| key.ceiling)), [16_448, 5]);
@@ -160,4 +156,31 @@ fn merges_keys_by_their_highest_ceiling_and_keeps_names() {
     assert!(record.merge_keys([create_key(3, 6, "")]));
     assert!(record.merge_keys([create_key(2, 0, "b")]));
     assert_eq!(record.keys, [create_key(1, 9, "a"), create_key(2, 0, "b"), create_key(3, 6, "c")]);
+}
+
+#[test]
+fn keeps_the_sectors_of_the_highest_epoch() {
+    let create_key = |number, recovery_start| RecordedKey {
+        sectors: Some(create_sectors(Epoch { number, nonce: 0 }, recovery_start)),
+        ..RecordedKey::from_ceiling(CeilingId([1; 7]), 0)
+    };
+    let mut record = Record::default();
+    assert!(record.merge_keys([create_key(2, 900)]));
+    assert!(!record.merge_keys([create_key(1, 1000), create_key(1, 800)]));
+    assert!(!record.merge_keys([RecordedKey::from_ceiling(CeilingId([1; 7]), 0)]));
+    assert_eq!(record.keys, [create_key(2, 900)]);
+    assert!(record.merge_keys([create_key(3, 850)]));
+    assert_eq!(record.keys, [create_key(3, 850)]);
+}
+
+#[test]
+fn format_2_holds_a_lost_mark_until_a_later_skip_by_time() {
+    let (key, later_epoch) = (create_key(), Epoch { number: ORIGIN.number + 1, ..ORIGIN });
+    let mut record = Record { format: RecordFormat::from_cluster_version(4), ..Record::default() };
+    record.add_lost_mark(ORIGIN, MAX_MARK);
+    let bytes = record.encode(&key);
+    let decoded = Record::decode(&bytes, &key).unwrap();
+    assert_eq!((bytes[b"leafsign".len()], decoded.find_lost_mark(None)), (2, Some(MAX_MARK)));
+    assert_eq!(decoded.find_lost_mark(Some(ORIGIN)), Some(MAX_MARK));
+    assert_eq!(decoded.find_lost_mark(Some(later_epoch)), None);
 }

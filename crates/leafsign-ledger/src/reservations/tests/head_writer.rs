@@ -22,7 +22,6 @@ fn create_head(index: u64) -> Head {
         marked_at_ms: 0,
         counter: index,
         excludes_release_0_3: true,
-        term_jumps: Default::default(),
     }
 }
 

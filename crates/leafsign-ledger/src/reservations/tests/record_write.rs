@@ -13,8 +13,9 @@ struct Fixture {
 }
 
 fn create_record(ceiling: u64) -> Record {
-    let keys = vec![RecordedKey { id: KEY_ID, ceiling, name: "key".into(), seed_id: None }];
-    Record { origin: ORIGIN, owner: OWNER, generation: 1, keys, ..Record::default() }
+    let keys =
+        vec![RecordedKey { name: "key".into(), ..RecordedKey::from_ceiling(KEY_ID, ceiling) }];
+    Record { origin: ORIGIN, owner: OWNER, set_number: 1, keys, ..Record::default() }
 }
 
 impl Fixture {
@@ -105,6 +106,7 @@ fn merges_with_a_write_that_it_has_not_seen() {
         ceiling: 7,
         name: "other".into(),
         seed_id: None,
+        sectors: None,
     }]);
     fixture.set_stored(0, other.clone());
     assert!(fixture.write_record(create_record(20), CreationRule::Never).is_complete());
@@ -120,11 +122,11 @@ fn neither_writes_nor_counts_a_record_that_is_not_its_own() {
         ("claimed", Record { owner: create_epoch(6), ..record.clone() }),
         (
             "claimed in an earlier set",
-            Record { owner: create_epoch(6), generation: 0, ..record.clone() },
+            Record { owner: create_epoch(6), set_number: 0, ..record.clone() },
         ),
         ("of another cluster", Record { origin: create_epoch(2), ..record.clone() }),
         ("retired", Record { successor_urls, ..record.clone() }),
-        ("of a later generation", Record { generation: 2, ..record.clone() }),
+        ("of a later set_number", Record { set_number: 2, ..record.clone() }),
         ("of another set", Record { store_ids: [1].into(), ..record }),
     ] {
         let mut fixture = Fixture::with_ceiling(10);
@@ -171,7 +173,7 @@ fn fills_an_empty_store_only_when_its_rule_allows() {
 
 #[test]
 fn fills_a_majority_of_placeholders_and_later_the_last_one() {
-    let mut fixture = Fixture::new(ALL.map(|_| Some(Record { generation: 0, ..create_record(5) })));
+    let mut fixture = Fixture::new(ALL.map(|_| Some(Record { set_number: 0, ..create_record(5) })));
     let mut write = fixture.start_write(create_record(10), CreationRule::AfterOtherStores(0));
     fixture.run_write(&mut write, &[0, 1]);
     assert!(write.is_accepted());
@@ -182,7 +184,7 @@ fn fills_a_majority_of_placeholders_and_later_the_last_one() {
 
 #[test]
 fn fill_creates_no_record_that_was_claimed_and_emptied_meanwhile() {
-    let mut fixture = Fixture::new(ALL.map(|_| Some(Record { generation: 0, ..create_record(5) })));
+    let mut fixture = Fixture::new(ALL.map(|_| Some(Record { set_number: 0, ..create_record(5) })));
     let mut write = fixture.start_write(create_record(10), CreationRule::AfterOtherStores(0));
     fixture.run_write(&mut write, &[0, 1]);
     fixture.set_stored(1, Record { owner: create_epoch(6), ..create_record(10) });
@@ -228,16 +230,21 @@ fn refills_only_after_new_observations_of_all_other_stores() {
 }
 
 #[test]
-fn never_returns_a_record_to_format_1() {
-    let format_1 = Record { is_format_1: true, generation: 0, ..create_record(10) };
-    let format_2 = Record { is_format_1: false, ..format_1.clone() };
-    let mut fixture =
-        Fixture::new([Some(format_1.clone()), Some(format_1), Some(format_2.clone())]);
+fn never_lowers_a_format_and_keeps_the_fields_of_format_2() {
+    let known_urls = vec!["s3://former".into()];
+    let fields =
+        crate::migration::version_4_recovery::Format2Fields { known_urls, ..Default::default() };
+    let formats = [RecordFormat::V1, RecordFormat::V2(fields.into()), RecordFormat::V3];
+    let create_value = |format, ceiling| Record { format, set_number: 0, ..create_record(ceiling) };
+    let mut fixture = Fixture::new(formats.clone().map(|format| Some(create_value(format, 10))));
     let list_formats =
-        |fixture: &Fixture| ALL.map(|index| fixture.find_stored(index).unwrap().is_format_1);
-    let value = Record { is_format_1: true, generation: 0, ..create_record(20) };
-    assert!(fixture.write_record(value, CreationRule::Never).is_complete());
-    assert_eq!(list_formats(&fixture), [true, true, false]);
-    assert!(fixture.write_record(format_2, CreationRule::Never).is_complete());
-    assert_eq!((list_formats(&fixture), fixture.list_ceilings()), ([false; 3], [Some(20); 3]));
+        |fixture: &Fixture| ALL.map(|index| fixture.find_stored(index).unwrap().format);
+    let (format_2, [_, with_fields, format_3]) = (RecordFormat::from_cluster_version(4), formats);
+    assert!(
+        fixture.write_record(create_value(format_2.clone(), 20), CreationRule::Never).is_complete()
+    );
+    assert_eq!(list_formats(&fixture), [format_2, with_fields, format_3.clone()]);
+    assert!(fixture.write_record(create_value(format_3, 20), CreationRule::Never).is_complete());
+    assert_eq!(list_formats(&fixture), [const { RecordFormat::V3 }; 3]);
+    assert_eq!(fixture.list_ceilings(), [Some(20); 3]);
 }

@@ -91,8 +91,13 @@ impl Fixture {
         }
     }
 
+    /// Gives the next entries a ballot of `epoch`.
+    pub fn set_epoch(&mut self, epoch: Epoch) {
+        self.ballot.term.epoch = epoch;
+    }
+
     pub fn start_epoch(&mut self, start: EpochStart) {
-        self.ballot.term.epoch = start.epoch;
+        self.set_epoch(start.epoch);
         self.apply_valid([Decision::StartEpoch(Box::new(start))]);
     }
 
@@ -307,11 +312,15 @@ pub fn create_faulty_skip(leaves: Range<u64>) -> Decision {
 }
 
 /// Returns the cause of a restore, whose receipt has no lines.
+/// Returns a restore of release 0.4.0.
 pub fn create_restore(voids_bindings: bool, new_admin_token_hash: Option<TokenHash>) -> EpochCause {
-    let (origin, epoch, keys, checksum) = Default::default();
-    let receipt =
-        leafsign_protocol::operator::Receipt { version: 1, origin, epoch, keys, checksum };
-    EpochCause::Restored { receipt, new_admin_token_hash, voids_bindings, are_stores_lost: false }
+    let (receipt, are_stores_lost) = Default::default();
+    EpochCause::RestoredWithReceipt {
+        receipt,
+        new_admin_token_hash,
+        voids_bindings,
+        are_stores_lost,
+    }
 }
 
 fn create_upload() -> Decision {

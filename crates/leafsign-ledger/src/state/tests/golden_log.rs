@@ -13,12 +13,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::login::LoginRule;
 use leafsign_protocol::operation::CallIdentity;
-use leafsign_protocol::{DeviceProfile, Refusal, SessionId, TeamId, TokenHash, decode, encode};
+use leafsign_protocol::{
+    DeviceProfile, Refusal, Sectors, SessionId, TeamId, TokenHash, decode, encode,
+};
 use sha2::{Digest, Sha256};
 
 use super::fixture::*;
 use crate::consensus::Entry;
 use crate::state::*;
+
+const SECTORS: Sectors = Sectors { first_generation: 0, recovery_start: 896 };
 
 #[test]
 fn replays_the_golden_log_of_each_cluster_version() {
@@ -183,22 +187,11 @@ fn create_log() -> Vec<Entry> {
             unretired_urls: vec!["s3://lost".into()],
         })),
         Decision::SetCoveredPosition(Some(fixture.get_mark().position)),
-        Decision::RecordEpoch(Box::new(crate::state::EpochRecord {
-            epoch: fixture.state.header.epoch,
-            started_at_ms: 7,
-            coverage: Some(crate::state::Coverage {
-                positions: vec![Default::default()],
-                answer_times_ms: Some((8, 9)),
-                ancestor: Some(Default::default()),
-            }),
-        })),
-        Decision::CoverSeals(Default::default()),
-        Decision::RecordSkippedRanges(vec![crate::reservations::SkippedRange {
-            ballot: fixture.get_mark().position.ballot(),
-            previous: Default::default(),
-            allows_other_histories: true,
-            passed_from: Some(Default::default()),
-        }]),
+        Decision::RecordEpoch(Box::default()),
+        Decision::CoverSeals(Box::default()),
+        Decision::RecordSkippedRanges(vec![Default::default()]),
+        Decision::SetSectors(vec![(KEY, SectorState::Placed(SECTORS))]),
+        Decision::SetSectors(vec![(KEY, SectorState::Accepted(SECTORS))]),
         Decision::ArchiveTrees { key_index: KEY, tree_count: 1 },
         Decision::Checkpoint,
         Decision::CheckDigest(StateDigest { mark: fixture.get_mark(), digest: [6; 32] }),
@@ -225,5 +218,9 @@ fn create_log() -> Vec<Entry> {
     fixture.start_epoch(
         fixture.create_epoch_start(create_restore(true, Some(TokenHash([3; 32]))), vec![128]),
     );
+    let restore = Restore { sectors: vec![SectorState::Accepted(SECTORS)], ..Restore::default() };
+    let start = fixture.create_epoch_start(EpochCause::Restored(restore), vec![896]);
+    let epoch = leafsign_protocol::Epoch::from_generation(1, fixture.wall_time_ms);
+    fixture.start_epoch(EpochStart { epoch, ..start });
     fixture.entries
 }

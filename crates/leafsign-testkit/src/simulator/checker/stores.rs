@@ -249,15 +249,15 @@ impl Checker {
     /// Checks that a write lowers neither the owner nor, within a generation, a ceiling (S1).
     fn check_record(&mut self, store_index: usize, record: Arc<Record>) -> Result<(), Violation> {
         self.count_event("record_writes");
-        tracing::debug!(owner = %record.owner, record.generation, ?record.successor_urls, ?record.keys);
-        let set = (record.owner.get_generation(), record.generation, record.store_ids.clone());
+        tracing::debug!(owner = %record.owner, record.set_number, ?record.successor_urls, ?record.keys);
+        let set = (record.owner.get_generation(), record.set_number, record.store_ids.clone());
         self.stores.written_records.entry(set).or_default().insert(store_index, record.clone());
         let Some(earlier) = self.stores.records.insert(store_index, record.clone()) else {
             return Ok(());
         };
         let keeps_ceilings =
             earlier.keys.iter().all(|key| record.find_ceiling(key.id) >= Some(key.ceiling));
-        let is_refilled = earlier.generation < record.generation
+        let is_refilled = earlier.set_number < record.set_number
             || earlier.owner.get_generation() < record.owner.get_generation()
             || earlier.successor_urls.is_some();
         ensure(

@@ -6,7 +6,7 @@ mod backup_location;
 mod bootstrap;
 mod init;
 mod links;
-mod receipt;
+pub mod receipt;
 mod restore;
 pub mod status;
 pub mod stores;
@@ -41,13 +41,15 @@ enum Command {
     Restore(restore::Args),
     /// Revoke a lost machine's certificates, and write the files for its successor
     Replace(init::ReplaceArgs),
-    /// Save the receipt of the latest restore from the ledger's own copy
+    /// Save the receipt of the latest restore, which shows its generation
     Receipt(receipt::Args),
     /// Write the ledger's record and heads to the reservation stores that are empty
     RefillStores(stores::RefillArgs),
     /// Move the ledger's record and heads to the reservation stores of an edited spec
     MoveStores(stores::MoveArgs),
-    /// Retire an old reservation store whose logged URL is outdated or missing
+    /// Assert that a former reservation store, which an earlier release has left, is deleted or empty
+    DeclareDestroyed(stores::DestroyedArgs),
+    #[command(hide = true)]
     RetireStore(stores::RetireArgs),
 }
 
@@ -67,7 +69,8 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
             Command::Receipt(args) => receipt::run(args, options).await,
             Command::RefillStores(args) => stores::run_refill(args, options).await,
             Command::MoveStores(args) => stores::run_move(args, options).await,
-            Command::RetireStore(args) => stores::run_retire(args, options).await,
+            Command::DeclareDestroyed(args) => stores::run_declare_destroyed(args, options).await,
+            Command::RetireStore(_) => Err(anyhow::anyhow!(stores::REMOVED_RETIRE_STORE)),
         }?;
         Ok(ExitCode::SUCCESS)
     })

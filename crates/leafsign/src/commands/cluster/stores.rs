@@ -1,14 +1,10 @@
-//! `leafsign cluster refill-stores`, `move-stores` and `retire-store` (S9).
+//! `leafsign cluster refill-stores`, `move-stores` and `declare-destroyed` (S9).
 
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
-use leafsign_ledger::reservations::compute_store_id;
-use leafsign_ledger::state::EXTENSION_4_VERSION;
+use anyhow::ensure;
 use leafsign_protocol::Appended;
-use leafsign_protocol::operator::{
-    MoveOptions, OldStores, OperatorRequest, ReplicaStatus, StoreState,
-};
+use leafsign_protocol::operator::{MoveOptions, OperatorRequest, ReplicaStatus, StoreState};
 use leafsign_store::StoreUrl;
 
 use super::status::ClusterStatus;
@@ -17,46 +13,14 @@ use crate::deployment::Spec;
 use crate::operator::{Operator, OperatorOptions};
 use crate::output::print_result;
 
+pub const REMOVED_RETIRE_STORE: &str = "retire-store was removed. After `leafsign recover --restored \
+    --stores-lost --generation N`, old stores cannot cause a reuse. The ledger fences a store that an earlier \
+    release has left by itself; if that store is deleted or empty, run `leafsign cluster declare-destroyed URL`";
+
 #[derive(clap::Args)]
 pub struct RefillArgs {
-    /// Most stores were emptied or rolled back; assert that no disk was restored, and that no other
-    /// copy of this ledger has run since
-    #[arg(long)]
-    stores_lost: bool,
     #[command(flatten)]
-    old_stores: OldStoreOptions,
-    #[command(flatten)]
-    operator: OperatorOptions,
-}
-
-#[derive(clap::Args)]
-pub struct OldStoreOptions {
-    /// The current URL of an old store that denies access to its logged URL; the command names it first
-    #[arg(long, value_name = "URL", requires = "stores_lost")]
-    old_store: Vec<String>,
-    /// Assert that this old store, which denies access, is deleted or empty. Otherwise a later
-    /// restore on it reuses leaves
-    #[arg(long, value_name = "URL", requires = "stores_lost")]
-    abandon_store: Vec<String>,
-}
-
-impl OldStoreOptions {
-    /// A `value_parser` would print a refused URL, which may contain a secret.
-    pub fn parse_urls(&self) -> anyhow::Result<Appended<OldStores>> {
-        let parse_urls = |urls: &[String]| -> anyhow::Result<_> {
-            urls.iter().map(|url| Ok(StoreUrl::parse(url)?.to_string())).collect()
-        };
-        Ok(Appended(OldStores {
-            current_urls: parse_urls(&self.old_store).context("--old-store")?,
-            abandoned_urls: parse_urls(&self.abandon_store).context("--abandon-store")?,
-        }))
-    }
-}
-
-#[derive(clap::Args)]
-pub struct RetireArgs {
-    /// The old store's current URL; every replica needs the files that it names
-    url: String,
+    removed: RemovedOptions,
     #[command(flatten)]
     operator: OperatorOptions,
 }
@@ -66,67 +30,80 @@ pub struct MoveArgs {
     /// The spec with the new `reservation_stores` or `head_stores`
     #[arg(value_name = "SPEC.toml", value_parser = crate::input::create_path_parser())]
     spec: PathBuf,
-    /// Most of the current stores are gone permanently, so retire only those that answer; assert that no
-    /// other copy of this ledger runs
-    #[arg(long)]
-    stores_lost: bool,
+    #[command(flatten)]
+    removed: RemovedOptions,
     #[command(flatten)]
     operator: OperatorOptions,
 }
 
+#[derive(clap::Args)]
+pub struct DestroyedArgs {
+    /// The store, as `cluster status` lists it. If it still has its objects, a restore on it can reuse leaves
+    url: String,
+    #[command(flatten)]
+    operator: OperatorOptions,
+}
+
+/// Takes any arguments, so that the error can name the replacement.
+#[derive(clap::Args)]
+pub struct RetireArgs {
+    #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+    arguments: Vec<String>,
+}
+
+/// The options of release 0.4.0's forced moves and refills.
+#[derive(clap::Args)]
+struct RemovedOptions {
+    #[arg(long, hide = true)]
+    stores_lost: bool,
+    #[arg(long, hide = true)]
+    old_store: Vec<String>,
+    #[arg(long, hide = true)]
+    abandon_store: Vec<String>,
+}
+
+impl RemovedOptions {
+    fn check_absent(&self) -> anyhow::Result<()> {
+        ensure!(
+            !self.stores_lost && self.old_store.is_empty() && self.abandon_store.is_empty(),
+            "--stores-lost, --old-store and --abandon-store were removed from this command. If most stores are \
+             lost permanently, run `leafsign recover --restored --stores-lost --generation N`"
+        );
+        Ok(())
+    }
+}
+
 pub async fn run_refill(args: RefillArgs, options: &GlobalOptions) -> anyhow::Result<()> {
-    let (are_stores_lost, old_stores) = (args.stores_lost, args.old_stores.parse_urls()?);
+    args.removed.check_absent()?;
     let operator = args.operator.connect().await?;
-    let create_request =
-        || OperatorRequest::RefillStores { are_stores_lost, old_stores: old_stores.clone() };
-    operator.call_cluster(create_request).await?;
+    operator.call_cluster(|| OperatorRequest::RefillStores { are_stores_lost: false }).await?;
     print_stores(&operator, "", options).await
 }
 
-pub async fn run_retire(args: RetireArgs, options: &GlobalOptions) -> anyhow::Result<()> {
+pub async fn run_declare_destroyed(
+    args: DestroyedArgs,
+    options: &GlobalOptions,
+) -> anyhow::Result<()> {
     let url = StoreUrl::parse(&args.url)?.to_string();
     let operator = args.operator.connect().await?;
-    let version = ClusterStatus::collect(&operator).await.cluster_version;
-    ensure!(
-        version.is_none_or(|version| version >= EXTENSION_4_VERSION),
-        "retire-store needs cluster version {EXTENSION_4_VERSION}; finish the upgrade"
-    );
-    let (slot, _) =
-        operator.call_cluster(|| OperatorRequest::RetireStore { url: url.clone() }).await?;
-    // Only `slot` is known to have applied the command.
-    let find_result = |status: &ClusterStatus| {
-        let stores = &status.replicas[usize::from(slot.0)].status.as_ref()?.unretired_stores.0;
-        match stores.iter().find(|store| compute_store_id(&store.url) == compute_store_id(&url)) {
-            None => Some(("retired_store", "is retired; keep its record")),
-            Some(store) => store.is_empty.then_some((
-                "empty_store",
-                "is empty. It stays listed, and the ledger retires its record if that returns",
-            )),
-        }
-    };
-    let has_result = |status: &ClusterStatus| find_result(status).is_some();
-    let status = ClusterStatus::wait_until(&operator, operator.timeout, has_result).await;
-    let (field, description) = find_result(&status).with_context(|| {
-        let timeout = operator.timeout;
-        format!("{url} is not retired after {timeout:?}; the ledger keeps trying\n{status}")
-    })?;
-    let document = serde_json::json!({ field: url });
-    print_result(options, &document, |_| format!("{url} {description}."))?;
+    crate::commands::recover::check_releases(&operator).await?;
+    operator.call_cluster(|| OperatorRequest::DeclareStoreDestroyed { url: url.clone() }).await?;
+    let document = serde_json::json!({ "destroyed_store": url });
+    print_result(options, &document, |_| format!("The ledger no longer waits for {url}."))?;
     Ok(())
 }
 
 /// The leaders carry the move out, so running the command again only waits for it.
 pub async fn run_move(args: MoveArgs, options: &GlobalOptions) -> anyhow::Result<()> {
+    args.removed.check_absent()?;
     let spec = Spec::load(&args.spec)?;
     if let Some(warning) = spec.describe_head_majority() {
         eprintln!("{warning}");
     }
     let Spec { reservation_stores, head_stores, .. } = spec;
     let urls: Vec<_> = reservation_stores.iter().map(ToString::to_string).collect();
-    let move_options = Appended(MoveOptions {
-        head_stores: head_stores.clone(),
-        are_stores_lost: args.stores_lost,
-    });
+    let move_options =
+        Appended(MoveOptions { head_stores: head_stores.clone(), are_stores_lost: false });
     let operator = args.operator.connect().await?;
     let create_request =
         || OperatorRequest::MoveStores { urls: urls.clone(), options: move_options.clone() };
@@ -142,16 +119,10 @@ pub async fn run_move(args: MoveArgs, options: &GlobalOptions) -> anyhow::Result
          itself; follow any advice below, and run the command again to wait for it\n{status}",
         operator.timeout
     );
-    let retirement = match args.stores_lost {
-        true => "The old stores that answer are retired, and the ledger keeps trying the others",
-        false => "The old stores are retired",
-    };
-    let advice = format!(
-        "\n{retirement}; keep their records. A restore uses the configured stores, so \
+    let advice = "\nThe old stores are retired; keep their records. A restore uses the configured stores, so \
          rerun `leafsign cluster init` with this spec, copy each replica's whole directory to it, and \
-         restart one after another."
-    );
-    print_stores(&operator, &advice, options).await
+         restart one after another.";
+    print_stores(&operator, advice, options).await
 }
 
 /// Returns whether a replica votes with its own head in its store of `head_stores`, and reads the records in

@@ -1,0 +1,59 @@
+//! What follows the header of a store's record in formats 1 and 2.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use compact_str::CompactString;
+use leafsign_protocol::{Appended, DecodeError, Epoch, decode, encode};
+
+use super::version_4_recovery::{Format2Fields, Lineage};
+use crate::reservations::{CeilingId, Record, RecordFormat, RecordedKey, SeedId};
+
+/// What release 0.3.0 writes: the keys, `set_number`, `successor_urls`, `resumed_epoch` and `head_urls`.
+type Format2Body =
+    (Vec<(CeilingId, u64, CompactString)>, u64, Option<Vec<String>>, Option<Epoch>, Vec<String>);
+/// What release 0.4.0 appends. The list of epochs served only its option `--stopped-at`.
+type Format2Suffix =
+    (Vec<Option<SeedId>>, Lineage, Vec<Epoch>, Vec<String>, Appended<Option<Epoch>>);
+
+pub fn encode_format_1(record: &Record) -> Bytes {
+    encode(&Vec::from_iter(record.keys.iter().map(|key| (key.id, key.ceiling))))
+}
+
+pub fn decode_format_1(header: Record, body: &[u8]) -> Result<Record, DecodeError> {
+    let create_key = |(id, ceiling)| RecordedKey::from_ceiling(id, ceiling);
+    let keys = decode::<Vec<_>>(body)?.into_iter().map(create_key).collect();
+    Ok(Record { format: RecordFormat::V1, keys, ..header })
+}
+
+pub fn encode_format_2(record: &Record, fields: &Format2Fields) -> Bytes {
+    let Format2Fields { lineage, known_urls, committed_time_skip } = fields.clone();
+    let keys = record.keys.iter().map(|key| (key.id, key.ceiling, key.name.clone())).collect();
+    let seed_ids = record.keys.iter().map(|key| key.seed_id).collect();
+    let (successor_urls, head_urls) = (record.successor_urls.clone(), record.head_urls.clone());
+    encode::<(Format2Body, Format2Suffix)>(&(
+        (keys, record.set_number, successor_urls, record.resumed_epoch, head_urls),
+        (seed_ids, lineage, Vec::new(), known_urls, Appended(committed_time_skip)),
+    ))
+}
+
+pub fn decode_format_2(header: Record, body: &[u8]) -> Result<Record, DecodeError> {
+    let ((keys, set_number, successor_urls, resumed_epoch, head_urls), Appended(suffix)) =
+        decode::<(Format2Body, Appended<Format2Suffix>)>(body)?;
+    let (seed_ids, lineage, _, known_urls, Appended(committed_time_skip)) = suffix;
+    let create_key = |(index, (id, ceiling, name))| RecordedKey {
+        name,
+        seed_id: seed_ids.get::<usize>(index).copied().flatten(),
+        ..RecordedKey::from_ceiling(id, ceiling)
+    };
+    let fields = Format2Fields { lineage, known_urls, committed_time_skip };
+    Ok(Record {
+        format: RecordFormat::V2(Arc::new(fields)),
+        keys: keys.into_iter().enumerate().map(create_key).collect(),
+        set_number,
+        successor_urls,
+        resumed_epoch,
+        head_urls,
+        ..header
+    })
+}

@@ -1,0 +1,273 @@
+//! Which leaves a restore skips, on intact stores or in a new generation (H6, G2, G3).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use leafsign_protocol::admin::TokenRole;
+use leafsign_protocol::operator::{KeyLoss, OperatorId, RecoveryPlan, RestoreRequest};
+use leafsign_protocol::{Appended, LogPosition, Slot, TokenHash, is_mutant};
+
+use super::lost_history::{create_missing_seal, find_lost_mark};
+use super::missing_keys::{create_freeze, format_missing_keys, list_seed_sharing_keys};
+use super::plan::{Draft, Plan, PlanInput, RecoveryError, SECTORS_VERSION};
+use crate::replica::seal_cause::SealCause;
+use crate::reservations::{Record, RecordedKey, StoreCommandState};
+use crate::state::{
+    ADMIN_TEAM_ID, AdminEvent, CeilingId, Change, Decision, EpochCause, Key, KeyIndex, Restore,
+    SectorState, TokenLogin,
+};
+
+/// Shows that no other history uses a leaf of the epoch's generation at or above these ceilings.
+/// Only the checks of the stores, and those of a new generation, construct it.
+pub struct LeafLimits {
+    /// The highest ceiling that is known for each key, and the sectors that the restore may adopt.
+    record: Record,
+    starts_generation: bool,
+    /// See [`RecoveryState::covered_position`](crate::state::RecoveryState::covered_position).
+    covered_position: Option<LogPosition>,
+}
+
+/// What a restore does to one key.
+struct KeySkip<'a> {
+    key: &'a Key,
+    sectors: SectorState,
+    /// Every unspent leaf below it is skipped.
+    bound: u64,
+}
+
+impl LeafLimits {
+    pub(super) fn from_verified_stores(input: PlanInput<'_>) -> Self {
+        let (stores, generation) = (&input.report.stores, input.epoch.get_generation());
+        let mut record = collect_keys(input, &stores.records);
+        record.set_number = stores.set_number.expect("a majority of the records is valid");
+        // Sectors that an earlier generation wrote may never have been accepted.
+        for key in &mut record.keys {
+            key.sectors.take_if(|recorded| recorded.epoch.get_generation() < generation);
+        }
+        Self { record, starts_generation: false, covered_position: stores.find_covered_position() }
+    }
+
+    /// The stores' ceilings still count, since an earlier release can have passed a key's first sector.
+    pub(super) fn from_new_generation(input: PlanInput<'_>) -> Self {
+        let mut record = collect_keys(input, &input.report.stores.own_records);
+        // It exceeds every number of an earlier epoch's sets, so the claim replaces their records.
+        record.set_number = input.epoch.number;
+        record.keys.iter_mut().for_each(|key| key.sectors = None);
+        Self { record, starts_generation: true, covered_position: None }
+    }
+
+    fn compute_skip<'a>(&self, input: PlanInput<'_>, key: &'a Key) -> KeySkip<'a> {
+        let (generation, params) = (input.epoch.get_generation(), key.identity.params);
+        let stored = self.record.find_key(CeilingId::from_public_key(&key.identity.public_key));
+        let recorded = stored.and_then(|stored| stored.sectors).map(|recorded| recorded.sectors);
+        let sectors = match recorded.filter(|_| !is_mutant!(RestoreChoosesSectorsAgain)) {
+            _ if key.sectors.is_accepted() => key.sectors,
+            Some(sectors) if generation == 0 => SectorState::Placed(sectors),
+            // A later generation writes only accepted sectors. Its own data has given this key up.
+            Some(sectors) if input.kept.state.get_generation() == 0 => {
+                SectorState::Accepted(sectors)
+            }
+            _ => SectorState::Unplaced,
+        };
+        let omits_sector = match self.starts_generation {
+            true => is_mutant!(RecoversWithoutSkip),
+            false => is_mutant!(RestoreOmitsSectorStart),
+        };
+        let start = if omits_sector { 0 } else { sectors.get_sector(params, generation).start };
+        let ceiling = stored.map_or(0, |stored| stored.ceiling).max(key.leaves.ceiling);
+        KeySkip {
+            key,
+            sectors,
+            bound: key.round_restore_bound(start.max(ceiling).max(key.leaves.frontier)),
+        }
+    }
+}
+
+/// Returns a record with the keys of `records`, and with those that earlier restores have given up.
+fn collect_keys(input: PlanInput<'_>, records: &[Arc<Record>]) -> Record {
+    let mut record = Record::default();
+    record.merge_keys(input.kept.state.list_absent_keys());
+    for stored in records.iter().filter(|_| !is_mutant!(IgnoresStoredCeilings)) {
+        record.merge_keys(stored.keys.iter().cloned());
+    }
+    record
+}
+
+/// Checks what every restore needs: data, and replicas that all run this release.
+pub fn check_restorable(input: PlanInput<'_>) -> Result<(), RecoveryError> {
+    if input.kept.state.header.origin.is_none() {
+        return Err(SealCause::NoHistory.into());
+    }
+    match input.report.nodes.common_version >= SECTORS_VERSION {
+        true => Ok(()),
+        false => Err(RecoveryError::EarlierRelease),
+    }
+}
+
+pub fn plan_restore(
+    input: PlanInput<'_>,
+    limits: LeafLimits,
+    request: &RestoreRequest,
+    certificate: &OperatorId,
+    is_dry_run: bool,
+) -> Result<Plan, RecoveryError> {
+    check_replicas(input, request)?;
+    let (state, epoch) = (&input.kept.state, input.epoch);
+    let skips = Vec::from_iter(state.keys.iter().map(|key| limits.compute_skip(input, key)));
+    let kept_keys = Vec::from_iter(skips.iter().map(|skip| {
+        // A later plan of this epoch can adopt other sectors, so its claim writes only accepted ones.
+        let sectors = if skip.sectors.is_accepted() { skip.sectors } else { SectorState::Unplaced };
+        sectors.to_recorded_key(skip.key, skip.bound, epoch)
+    }));
+    let kept_ids = BTreeSet::from_iter(kept_keys.iter().map(|key| key.id));
+    let absent_keys =
+        Vec::from_iter(limits.record.keys.iter().filter(|it| !kept_ids.contains(&it.id)));
+    let is_missing = |key: &&RecordedKey| !state.absent_ceilings.contains_key(&key.id);
+    let missing_keys = Vec::from_iter(absent_keys.iter().copied().filter(is_missing).cloned());
+    let frozen_keys = list_seed_sharing_keys(state, &missing_keys);
+
+    let (lost_mark, voids_bindings) = (find_lost_mark(input), !state.header.has_heads());
+    let cause = EpochCause::Restored(Restore {
+        new_admin_token_hash: request.new_admin_token_hash,
+        voids_bindings,
+        sectors: skips.iter().map(|skip| skip.sectors).collect(),
+        absent_sectors: absent_keys.iter().filter_map(|key| Some((key.id, key.sectors?))).collect(),
+        lost_mark,
+    });
+    let action = match limits.starts_generation {
+        true => format!("recover --restored --stores-lost --generation {}", epoch.get_generation()),
+        false => "recover --restored".into(),
+    };
+    let version = state.header.cluster_version.max(SECTORS_VERSION);
+    let mut draft = Draft {
+        bounds: skips.iter().map(|skip| skip.bound).collect(),
+        absent_ceilings: absent_keys.iter().map(|key| (key.id, key.ceiling)).collect(),
+        seal: create_missing_seal(input),
+        decisions: list_later_decisions(input, &limits, request, certificate, &frozen_keys),
+        creates_records: limits.starts_generation,
+        needs_all_stores: false,
+        ..Draft::new(input, cause, &action, version)
+    };
+    draft.record = Record { pending_restore: Some(epoch), lost_mark, ..limits.record };
+    draft.record.merge_keys(kept_keys);
+
+    let list_names = |key_indexes: &[KeyIndex]| {
+        Appended(
+            key_indexes.iter().map(|it| state.get_key(*it).identity.name.to_string()).collect(),
+        )
+    };
+    let lacks_sectors =
+        |skip: &&KeySkip<'_>| epoch.get_generation() > 0 && !skip.sectors.is_accepted();
+    draft.description = RecoveryPlan {
+        is_restore: Appended(true),
+        voids_bindings,
+        losses: list_losses(&skips, epoch.get_generation()),
+        missing_keys: Appended(format_missing_keys(state, &missing_keys)),
+        frozen_keys: list_names(&frozen_keys),
+        suspect_keys: match &draft.seal {
+            Some(Decision::Seal { suspect_keys, .. }) => list_names(suspect_keys),
+            _ => Appended::default(),
+        },
+        keys_without_sectors: Appended(
+            skips.iter().filter(lacks_sectors).map(|it| it.key.identity.name.to_string()).collect(),
+        ),
+        ..draft.description
+    };
+    if !is_dry_run {
+        check_key_losses(&draft.description, &request.accepted_key_losses.0)?;
+    }
+    draft.into_plan(input)
+}
+
+/// Every replica discards its history after a restore, so each must have shown its log or be given up.
+fn check_replicas(input: PlanInput<'_>, request: &RestoreRequest) -> Result<(), RecoveryError> {
+    let nodes = &input.report.nodes;
+    if let Some(slot) = nodes.higher_replica {
+        return Err(RecoveryError::HigherLog(slot));
+    }
+    let is_missing = |slot: &Slot| nodes.participants.iter().all(|report| report.id.slot != *slot);
+    let slots = (0..nodes.replica_count).map(Slot).filter(is_missing);
+    let check_abandoned = |slots: &[Slot]| {
+        let names = Vec::from_iter(slots.iter().map(Slot::to_string));
+        match names.iter().all(|name| request.abandoned_replicas.0.contains(name)) {
+            true => Ok(()),
+            false => Err(names.join(",")),
+        }
+    };
+    check_abandoned(&Vec::from_iter(slots)).map_err(RecoveryError::MissingReplicas)?;
+    check_abandoned(&nodes.forked_replicas).map_err(RecoveryError::UndecidedFork)
+}
+
+/// Returns the decisions that follow the start of the epoch.
+fn list_later_decisions(
+    input: PlanInput<'_>,
+    limits: &LeafLimits,
+    request: &RestoreRequest,
+    certificate: &OperatorId,
+    frozen_keys: &[KeyIndex],
+) -> Vec<Decision> {
+    let state = &input.kept.state;
+    let commands =
+        StoreCommandState { unretired_urls: list_former_stores(input), ..*state.stores.commands };
+    let mut decisions = vec![
+        Decision::SetCoveredPosition(limits.covered_position),
+        Decision::SetStoreCommands(Box::new(commands)),
+    ];
+    if let Some(token_hash) = request.new_admin_token_hash {
+        decisions.extend(bind_admin_token(token_hash, certificate.clone()));
+    }
+    let freezes = frozen_keys.iter().map(|key_index| create_freeze(state, *key_index));
+    let changes = input.kept.protective_changes.iter().cloned().chain(freezes);
+    decisions.extend(changes.map(|change| Decision::Change(Box::new(change))));
+    decisions
+}
+
+/// Returns the stores that an earlier release has left unfenced. They can harm only generation 0.
+fn list_former_stores(PlanInput { report, kept, epoch, config }: PlanInput<'_>) -> Vec<String> {
+    if epoch.get_generation() > 0 {
+        return Vec::new();
+    }
+    let (layout, records) = (config.get_store_layout(), report.stores.records.iter());
+    let recorded_urls = records.flat_map(|record| record.list_former_urls());
+    let mut urls = BTreeSet::from_iter(recorded_urls.filter(|url| !layout.has_record_store(url)));
+    urls.extend(&kept.state.stores.commands.unretired_urls);
+    urls.into_iter().cloned().collect()
+}
+
+/// Gives the token of [`Restore::new_admin_token_hash`] its `certificate`.
+fn bind_admin_token(token_hash: TokenHash, certificate: OperatorId) -> [Decision; 2] {
+    let event = AdminEvent::CreateToken {
+        token_hash,
+        team_id: ADMIN_TEAM_ID,
+        expires_at_ms: None,
+        role: TokenRole::Admin,
+        login: Some(TokenLogin::from_certificate(certificate)),
+    };
+    let description =
+        format!("create token {} of team admin (role admin)", token_hash.to_token_id());
+    let change = Change { operation_id: 0, credential_id: None, event, description };
+    [Decision::RemoveTokens { token_hashes: vec![token_hash] }, Decision::Change(Box::new(change))]
+}
+
+fn list_losses(skips: &[KeySkip<'_>], generation: u8) -> Vec<KeyLoss> {
+    let describe_loss = |&KeySkip { key, sectors, bound }: &KeySkip<'_>| KeyLoss {
+        name: key.identity.name.to_string(),
+        capacity: key.leaves.capacity,
+        skipped: key.leaves.count_unspent_below(bound),
+        remaining_after: sectors
+            .get_sector(key.identity.params, generation)
+            .end
+            .saturating_sub(bound),
+    };
+    let mut losses = Vec::from_iter(skips.iter().map(describe_loss));
+    losses.sort_by(|first, second| first.name.cmp(&second.name));
+    losses
+}
+
+fn check_key_losses(description: &RecoveryPlan, accepted: &[String]) -> Result<(), RecoveryError> {
+    let names = Vec::from_iter(description.list_key_losses().map(String::as_str));
+    match names.iter().all(|name| accepted.iter().any(|other| other == name)) {
+        true => Ok(()),
+        false => Err(RecoveryError::UnacceptedKeyLoss(names.join(","))),
+    }
+}

@@ -1,0 +1,123 @@
+//! Each key's sectors, and the checks that keep a generation within its own (G1).
+
+use std::ops::Range;
+
+use leafsign_lms::KeyParams;
+use leafsign_protocol::{Epoch, Sectors};
+use serde::{Deserialize, Serialize};
+
+use super::check::{CheckFailure, ensure};
+use super::{Key, KeyIndex, LedgerState};
+use crate::reservations::{RecordedKey, RecordedSectors};
+
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+pub enum SectorState {
+    /// The key is from before cluster version 5.
+    #[default]
+    Unplaced,
+    /// This history keeps to them, but a restore of older data can still place others.
+    Placed(Sectors),
+    /// Every history keeps to them: the key was created with them, or a majority of the records has held them.
+    Accepted(Sectors),
+}
+
+impl SectorState {
+    pub fn find_sectors(self) -> Option<Sectors> {
+        match self {
+            Self::Unplaced => None,
+            Self::Placed(sectors) | Self::Accepted(sectors) => Some(sectors),
+        }
+    }
+
+    pub fn is_accepted(self) -> bool {
+        matches!(self, Self::Accepted(_))
+    }
+
+    /// Returns the leaves that `generation` may use. Without accepted sectors, generation 0 may have
+    /// used any leaf, so a later one gets none.
+    pub fn get_sector(self, params: KeyParams, generation: u8) -> Range<u64> {
+        match (self, generation) {
+            (Self::Accepted(sectors), _) | (Self::Placed(sectors), 0) => {
+                sectors.get_sector(params, generation)
+            }
+            (Self::Unplaced, 0) => 0..params.capacity(),
+            _ => params.capacity()..params.capacity(),
+        }
+    }
+
+    /// Returns `key` as `epoch` writes it to the records. A key that has no leaf only for
+    /// lack of sectors gets no ceiling, so that a restore of data with its sectors can still rescue it.
+    pub fn to_recorded_key(self, key: &Key, ceiling: u64, epoch: Epoch) -> RecordedKey {
+        let has_leaves = self.is_accepted() || epoch.get_generation() == 0;
+        RecordedKey {
+            sectors: self.find_sectors().map(|sectors| RecordedSectors { epoch, sectors }),
+            ..key.identity.to_recorded_key(if has_leaves { ceiling } else { 0 })
+        }
+    }
+}
+
+impl Key {
+    /// See [`SectorState::to_recorded_key`].
+    pub fn to_recorded_key(&self, epoch: Epoch) -> RecordedKey {
+        self.sectors.to_recorded_key(self, self.leaves.ceiling, epoch)
+    }
+
+    /// Returns the end of the leaves that this history has reserved, or whose top leaf it has used.
+    pub fn get_reserved_end(&self) -> u64 {
+        let certified_end = self.identity.params.lower().map_or(0, |_| self.get_certified_end());
+        certified_end.max(self.leaves.ceiling).max(self.leaves.frontier)
+    }
+
+    /// Sets the leaves after the sector of `generation` aside. A skip can have passed its end.
+    pub(super) fn limit_to_sector(&mut self, generation: u8) {
+        let sector = self.sectors.get_sector(self.identity.params, generation);
+        let end = if sector.is_empty() { 0 } else { sector.end };
+        self.leaves.set_sector_end(end.max(self.leaves.ceiling).max(self.leaves.frontier));
+    }
+}
+
+impl LedgerState {
+    pub fn get_generation(&self) -> u8 {
+        self.header.epoch.get_generation()
+    }
+
+    /// Returns whether a key would have no leaf in a later generation only because `index`, the end of
+    /// some data, is before the acceptance of its sectors.
+    pub fn lacks_sectors_at(&self, index: u64) -> bool {
+        let is_waiting = |key: &std::sync::Arc<Key>| !key.sectors.is_accepted();
+        (self.get_generation() == 0 && self.keys.iter().any(is_waiting))
+            || index < self.recovery.sectors_index
+    }
+
+    pub(super) fn set_sectors(
+        &mut self,
+        key_index: KeyIndex,
+        state: SectorState,
+    ) -> Result<(), CheckFailure> {
+        let (generation, index) = (self.get_generation(), self.header.clock.index);
+        let key = self.get_key_mut(key_index)?;
+        let is_new = key.identity.created_index == index;
+        let fits_key = |sectors: Sectors| {
+            sectors.is_valid(key.identity.params)
+                && sectors.first_generation == generation
+                && sectors.recovery_start >= key.get_reserved_end()
+        };
+        let is_valid = match (key.sectors, state) {
+            (SectorState::Unplaced, SectorState::Accepted(sectors)) => is_new && fits_key(sectors),
+            (SectorState::Unplaced, SectorState::Placed(sectors)) => {
+                generation == 0 && fits_key(sectors)
+            }
+            (SectorState::Placed(placed), SectorState::Accepted(sectors)) => {
+                generation == 0 && placed == sectors
+            }
+            _ => false,
+        };
+        ensure(is_valid, CheckFailure::LeavesOverLimit)?;
+        key.sectors = state;
+        key.limit_to_sector(generation);
+        if !is_new {
+            self.recovery.sectors_index = index;
+        }
+        Ok(())
+    }
+}
