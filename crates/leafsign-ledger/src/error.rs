@@ -19,6 +19,13 @@ pub enum ReplicaError {
         "the ledger has cluster version {found}, but this build supports up to {supported}; upgrade it"
     )]
     UnsupportedVersion { found: u32, supported: u32 },
+    #[error(
+        "this data has cluster version {version}, so its upgrade needs a full stop; nothing was changed. Return this \
+         replica to its previous release. Then stop every node, run `leafsign migrate --config FILE` for each replica, \
+         start all nodes on this release, and run `leafsign recover --nothing-lost`. If the other replicas already \
+         have cluster version 4 or later, only run `leafsign migrate` for this one"
+    )]
+    NeedsMigration { version: u32 },
     /// The entry matches its hash, so every replica has the same bytes, and no copy repairs it.
     #[error("this build cannot decode an intact log entry ({0}); run the build that wrote it")]
     UndecodableEntry(leafsign_protocol::DecodeError),

@@ -3,6 +3,7 @@
 //! Everything here blocks. The checkpoint and the archive prefix that it names hold only committed
 //! entries; the log holds the entries after them.
 
+mod log_version;
 mod quarantine;
 mod replacement;
 #[cfg(test)]
@@ -16,25 +17,31 @@ use leafsign_protocol::operator::Checkpoint;
 use leafsign_protocol::{decode, encode};
 use serde::{Deserialize, Serialize};
 
+pub use self::log_version::find_log_version;
 pub use self::quarantine::{
     HistoryEpochs, list_renamed_files, remove_copied_files, remove_replaced_files,
     rename_discarded_segments, return_copied_segments,
 };
 use self::quarantine::{has_quarantined_files, quarantine_files, revert_quarantine};
 pub use self::replacement::replace_entries;
+use self::upgrade::OldDataPolicy;
+pub use self::upgrade::migrate_directory;
 use crate::ReplicaError;
 use crate::consensus::{Entry, Log};
 use crate::migration::is_version_1;
-use crate::state::LedgerState;
+use crate::state::{LedgerState, PROVISIONAL_VERSION};
 use crate::storage::{
-    Archive, FileSystem, RaftLog, StorageOptions, get_final_name, is_document_damaged,
-    read_document, write_document,
+    Archive, FileSystem, RaftLog, StorageError, StorageOptions, get_final_name,
+    is_document_damaged, read_document, write_document,
 };
 
 /// Version of the metadata, and of the log's entries.
 const METADATA_VERSION: u32 = 2;
 /// Version of the checkpoint's envelope. The state in it names its own.
 const CHECKPOINT_VERSION: u32 = 1;
+/// Replaces [`CHECKPOINT_VERSION`] while a directory with older data awaits its cold start (M1).
+/// Every earlier release refuses it.
+const MIGRATED_CHECKPOINT_VERSION: u32 = 2;
 const METADATA_FILE: &str = "metadata";
 const CHECKPOINT_FILE: &str = "checkpoint";
 
@@ -70,24 +77,35 @@ impl Disk {
     ///
     /// A read can fail only for a while, and on every replica. So until a peer has supplied a
     /// history, each call tries the quarantined files again.
+    ///
+    /// Data below cluster version 4 is refused until [`migrate_directory`] has run.
     pub fn open(
         file_system: &Arc<dyn FileSystem>,
         options: &StorageOptions,
         max_version: u32,
     ) -> Result<Self, ReplicaError> {
-        let mut result = Self::open_intact(file_system, options, max_version);
+        Self::open_with_policy(file_system, options, max_version, OldDataPolicy::Refuse)
+    }
+
+    fn open_with_policy(
+        file_system: &Arc<dyn FileSystem>,
+        options: &StorageOptions,
+        max_version: u32,
+        policy: OldDataPolicy,
+    ) -> Result<Self, ReplicaError> {
+        let mut result = Self::open_intact(file_system, options, max_version, policy);
         if result.as_ref().is_ok_and(|disk| {
             disk.metadata.damage == Damage::Quarantined && disk.log.get_last().is_none()
         }) {
             drop(result);
             revert_quarantine(&**file_system)?;
-            result = Self::open_intact(file_system, options, max_version);
+            result = Self::open_intact(file_system, options, max_version, policy);
         }
         match result {
             Err(error) if error.is_corruption() || error.is_unreadable() => {
                 tracing::error!(%error, "the data directory is damaged; it will be copied from another replica");
                 quarantine_files(&**file_system)?;
-                Self::open_intact(file_system, options, max_version)
+                Self::open_intact(file_system, options, max_version, policy)
             }
             result => result,
         }
@@ -97,8 +115,9 @@ impl Disk {
         file_system: &Arc<dyn FileSystem>,
         options: &StorageOptions,
         max_version: u32,
+        policy: OldDataPolicy,
     ) -> Result<Self, ReplicaError> {
-        upgrade::upgrade_metadata(file_system, options)?;
+        upgrade::upgrade_metadata(file_system, options, policy)?;
         let metadata = match read_metadata(&**file_system)? {
             Some(metadata) => metadata,
             None => create_metadata(&**file_system)?,
@@ -113,6 +132,7 @@ impl Disk {
         }
         let checkpoint = match read_checkpoint(&**file_system)? {
             Some(old) if is_version_1(&old.state) => {
+                upgrade::admit_old_data(&**file_system, PROVISIONAL_VERSION, policy)?;
                 upgrade::upgrade_checkpoint(file_system, options, Some(&old))?
             }
             checkpoint => checkpoint,
@@ -121,12 +141,18 @@ impl Disk {
             Some(checkpoint) => {
                 (LedgerState::decode(&checkpoint.state, max_version)?, checkpoint.archive_len)
             }
-            None => (write_checkpoint(&**file_system, None).map(|()| LedgerState::default())?, 0),
+            None => (LedgerState::default(), 0),
         };
+        if file_system.open_file(CHECKPOINT_FILE)?.is_none() {
+            write_checkpoint(&**file_system, None)?;
+        }
         let mut log_files =
             RaftLog::open_from(file_system.clone(), options, state.history.get_next_index())?;
         replacement::finish_replacement(&**file_system, &mut log_files)?;
         let log = read_log(&mut log_files, &state)?;
+        if let Some(version) = upgrade::find_old_version(&state, &log) {
+            upgrade::admit_old_data(&**file_system, version, policy)?;
+        }
         return_copied_segments(&**file_system, archive_len.div_ceil(options.archive_segment_len))?;
         let archive = Archive::open(file_system.clone(), options, archive_len)?;
         Ok(Self { metadata, state, archive, log_files, log })
@@ -203,17 +229,27 @@ fn read_checkpoint_file(
     file_system: &dyn FileSystem,
     name: &str,
 ) -> Result<Option<Checkpoint>, ReplicaError> {
-    match read_document(file_system, name, CHECKPOINT_VERSION)? {
+    let document = match read_document(file_system, name, CHECKPOINT_VERSION) {
+        Err(StorageError::UnsupportedVersion { found: MIGRATED_CHECKPOINT_VERSION, .. }) => {
+            read_document(file_system, name, MIGRATED_CHECKPOINT_VERSION)
+        }
+        document => document,
+    };
+    match document? {
         Some(bytes) => Ok(decode(&bytes)?),
         None => Ok(None),
     }
 }
 
+/// An older state comes from a restored backup or from a peer that has migrated, so it needs no
+/// [`migrate_directory`].
 pub fn write_checkpoint(
     file_system: &dyn FileSystem,
     checkpoint: Option<&Checkpoint>,
 ) -> Result<(), ReplicaError> {
-    Ok(write_document(file_system, CHECKPOINT_FILE, CHECKPOINT_VERSION, &encode(&checkpoint))?)
+    let is_old = checkpoint.is_some_and(|checkpoint| upgrade::is_old_state(&checkpoint.state));
+    let version = if is_old { MIGRATED_CHECKPOINT_VERSION } else { CHECKPOINT_VERSION };
+    Ok(write_document(file_system, CHECKPOINT_FILE, version, &encode(&checkpoint))?)
 }
 
 pub fn write_metadata(
@@ -238,8 +274,6 @@ fn create_metadata(file_system: &dyn FileSystem) -> Result<Metadata, ReplicaErro
     Ok(metadata)
 }
 
-/// Returns whether a replica has written the file `name`, unless that is the metadata. A replica
-/// never renames or removes a file of anyone else.
 /// Returns whether a restore writes `name` before the metadata.
 pub(crate) fn is_restored_file(name: &str) -> bool {
     let final_name = get_final_name(name);
@@ -247,6 +281,8 @@ pub(crate) fn is_restored_file(name: &str) -> bool {
     final_name == CHECKPOINT_FILE || Archive::is_own_file(final_name) || is_unfinished_metadata
 }
 
+/// Returns whether a replica has written the file `name`, unless that is the metadata. A replica
+/// never renames or removes a file of anyone else.
 fn is_data_file(name: &str) -> bool {
     let name = get_final_name(name);
     [CHECKPOINT_FILE, replacement::FILE_NAME].contains(&name)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use leafsign_protocol::operator::Checkpoint;
 
 use super::*;
-use crate::disk::{Damage, Disk, read_checkpoint, write_checkpoint};
+use crate::disk::{Damage, Disk, migrate_directory, read_checkpoint, write_checkpoint};
 use crate::state::{CLUSTER_VERSION, Suspension};
 use crate::storage::{
     FileSystem, MemoryFileSystem, RaftLog, StorageOptions, read_document, write_document,
@@ -36,7 +36,9 @@ fn load_replica(fixture: &str) -> MemoryFileSystem {
     load_fixture(&format!("{fixture}/cluster/data/ledger-0"))
 }
 
+/// Migrates and opens the directory.
 fn open_disk(files: &MemoryFileSystem) -> Result<Disk, ReplicaError> {
+    migrate_directory(&(Arc::new(files.clone()) as _), &StorageOptions::default())?;
     Disk::open(
         &(Arc::new(files.clone()) as Arc<dyn FileSystem>),
         &StorageOptions::default(),

@@ -4,6 +4,7 @@ mod bench;
 mod cluster;
 mod dev;
 mod ledger;
+mod migrate;
 mod recover;
 mod signer;
 
@@ -23,6 +24,8 @@ pub enum Command {
     Cluster(cluster::Args),
     /// Unseal the ledger after every node stopped together, or most replicas were restored
     Recover(recover::Args),
+    /// Prepare a stopped replica's data of cluster version 3 or earlier for this release
+    Migrate(migrate::Args),
     /// Run a ledger replica
     Ledger(ledger::Args),
     /// Run a signer
@@ -37,6 +40,7 @@ impl Commands for Command {
             Self::Dev(args) => dev::run(args, options),
             Self::Cluster(args) => cluster::run(args, options),
             Self::Recover(args) => recover::run(args, options),
+            Self::Migrate(args) => migrate::run(args, options),
             Self::Ledger(args) => ledger::run(args, options),
             Self::Signer(args) => signer::run(args, options),
         }

@@ -16,8 +16,8 @@ pub fn parse_store_urls(urls: &[String]) -> anyhow::Result<Vec<StoreUrl>> {
         "it is missing; add `{STORES_FIELD} = [\"postgres://USER@HOST:PORT/DATABASE\"]` as the \
          first line of the spec, rerun `leafsign cluster init`, and \
          copy each ledger's directory to its machine. To \
-         upgrade a cluster without stores, stop all nodes first, and after the restart run \
-         `leafsign recover --nothing-lost` (see CHANGELOG.md)"
+         upgrade a cluster without stores, stop all nodes first, run `leafsign migrate` for each \
+         replica, and after the restart run `leafsign recover --nothing-lost` (see CHANGELOG.md)"
     );
     ensure!([1, 3].contains(&urls.len()), "it has {} URLs; list 1 or 3", urls.len());
     let mut stores: Vec<StoreUrl> = Vec::new();

@@ -291,7 +291,8 @@ def write_moving(recorder: Recorder) -> None:
     """Every process is killed during the first transfer of a head to the stores 3 to 5."""
     recorder.load_fixture("killed")
     write_move_spec(3, 4, 5)
-    command = [recorder.cluster.binary, "cluster", "move-stores", "spec.toml", "--operator-config=cluster/operator.toml"]
+    command = [str(recorder.cluster.binary), "cluster", "move-stores", "spec.toml"]
+    command += ["--operator-config", "cluster/operator.toml"]
     with recorder.run_dev("--nothing-lost"):
         move = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         while not any(Path("stores").glob("[3-5]/*head-[0-2]")):

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::Args;
 use super::store::get_default_store;
 use crate::UsageError;
+use crate::commands::migrate::{find_unmigrated_version, migrate_directory};
 use crate::deployment::{CLIENT_FILE, Changes, OPERATOR_FILE, Spec, write_deployment};
 use crate::files::{PUBLIC_MODE, SECRET_MODE, replace_file};
 use crate::node::{STORES_FIELD, check_stores_outside, parse_store_urls};
@@ -67,6 +68,7 @@ impl Layout {
         parse_store_urls(&settings.reservation_stores)
             .and_then(|stores| check_stores_outside(&stores, &directory))
             .context("--reservation-store")?;
+        migrate_replicas(&directory, settings.ledgers, args)?;
         settings.save(&directory)?;
         replace_file(&directory.join(SPEC_FILE), &settings.format_spec(), PUBLIC_MODE)?;
         let spec = Spec::load(&directory.join(SPEC_FILE))?;
@@ -103,6 +105,24 @@ impl Layout {
     pub fn get_data_dir(&self, node_name: &str) -> PathBuf {
         self.directory.join(DATA_DIRECTORY).join(node_name)
     }
+}
+
+/// Runs before any file is rewritten, so that after a refusal the earlier release still starts.
+fn migrate_replicas(directory: &Path, replica_count: u16, args: &Args) -> anyhow::Result<()> {
+    for slot in 0..replica_count {
+        let data_dir = directory.join(DATA_DIRECTORY).join(format!("ledger-{slot}"));
+        let Some(version) = find_unmigrated_version(&data_dir) else { continue };
+        ensure!(
+            args.nothing_lost || args.migrate,
+            "{} has cluster version {version}, and nothing was changed. --nothing-lost migrates it, after \
+             which no earlier release opens it. If it was restored from a copy, pass --migrate instead, \
+             and run `leafsign recover --restored`",
+            directory.display()
+        );
+        migrate_directory(&data_dir)
+            .with_context(|| format!("cannot migrate {}", data_dir.display()))?;
+    }
+    Ok(())
 }
 
 impl Settings {

@@ -52,9 +52,12 @@ pub struct Args {
     /// run's, or a directory under $XDG_STATE_HOME/leafsign]
     #[arg(long = "reservation-store", value_name = "URL")]
     reservation_stores: Vec<String>,
-    /// Unseal the ledger of an existing directory, as `recover --nothing-lost` does
+    /// Unseal the ledger of an existing directory, as `recover --nothing-lost` does; implies --migrate
     #[arg(long)]
     nothing_lost: bool,
+    /// Migrate a directory of cluster version 3 or earlier, as `leafsign migrate` does
+    #[arg(long)]
+    migrate: bool,
 }
 
 pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {

@@ -174,14 +174,24 @@ fn old_signers_and_commands_outlast_the_upgrade_of_the_replicas() {
     assert_retries_unchanged(&fixture, &signatures);
     fixture.cluster.set_binary(&get_previous_binary());
     fixture.write_file("file", "content");
-    fixture.run_shell(
-        "leafsign key create later --params h5w2/h5w2; leafsign team create boot --key later
-        leafsign token create boot; leafsign sign --key later file; leafsign key list
-        leafsign audit export --output audit.jsonl; leafsign audit verify audit.jsonl
-        leafsign cluster status --wait",
-    );
+    let path = fixture.get_path("file");
+    for command in [
+        "key create later --params h5w2/h5w2",
+        "team create boot --key later",
+        "token create boot",
+        &format!("sign --key later {}", path.display()),
+        "key list",
+        "audit export --output audit.jsonl",
+        "audit verify audit.jsonl",
+        "cluster status --wait",
+    ] {
+        fixture.cluster.run_command(command.split(' '));
+    }
     // It could neither parse nor verify the new formats.
-    let error = fixture.find_error("leafsign cluster backup --output-directory old").unwrap();
+    let error = expect_failure(
+        &mut fixture.cluster.create_command("cluster backup --output-directory old".split(' ')),
+        1,
+    );
     let expected = format!("cluster version {CLUSTER_VERSION}");
     assert!(error.contains(&expected) && !error.contains("damaged"), "{error}");
 }
