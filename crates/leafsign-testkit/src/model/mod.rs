@@ -11,6 +11,7 @@
 //! - [`records`]: Restores, refills and interrupted moves of the stores keep histories on different
 //!   leaves.
 //! - [`generations`]: A recovery without the stores reuses no leaf, whatever the old cluster does.
+//! - [`migration`]: No old release answers an entry that the migrated log lacks.
 //! - [`liveness`]: After a crash of every process, an intact majority resumes without a restore.
 //! - [`leases`]: The promises hold for any decision of the leader, and for cloned signers.
 //! - [`cold_start`]: Every answer to `recover` that trusts the stores.
@@ -27,6 +28,7 @@ pub mod kept_history;
 pub mod leases;
 pub mod liveness;
 pub mod log;
+pub mod migration;
 mod protocol;
 pub mod records;
 mod search;

@@ -11,6 +11,7 @@ mod incarnations;
 mod kept_history;
 mod leases;
 mod liveness;
+mod migration;
 mod records;
 mod skip_cost;
 
