@@ -1,26 +1,9 @@
 //! Durable file replacement.
 
-use std::fs::{File, Permissions};
-use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
+use std::fs::File;
 use std::path::Path;
 
-use anyhow::Context;
 use tempfile::NamedTempFile;
-
-/// Mode of a file that holds a secret.
-pub const SECRET_MODE: u32 = 0o600;
-pub const PUBLIC_MODE: u32 = 0o644;
-
-/// Replaces `path` atomically. After a crash it has the old contents or the new ones.
-pub fn replace_file(path: &Path, contents: &str, mode: u32) -> anyhow::Result<()> {
-    write_file(path, contents, mode, |file| file.persist(path))
-}
-
-/// Creates `path` atomically, and fails if it exists.
-pub fn create_file(path: &Path, contents: &str, mode: u32) -> anyhow::Result<()> {
-    write_file(path, contents, mode, |file| file.persist_noclobber(path))
-}
 
 /// Returns the directory that contains `path`.
 pub fn get_parent_directory(path: &Path) -> &Path {
@@ -36,25 +19,22 @@ pub fn persist_file(
     file.as_file().sync_all()?;
     let file = persist(file)?;
     match File::open(get_parent_directory(path)) {
-        // A directory can be writable and not readable. Journaling file systems commit a file's rename with it.
+        // A directory can be writable and not readable, and Windows opens none this way.
+        // Journaling file systems commit a file's rename with it.
         Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => file.sync_all(),
         directory => directory?.sync_all(),
     }
 }
 
-fn write_file(
-    path: &Path,
-    contents: &str,
-    mode: u32,
-    persist: impl FnOnce(NamedTempFile) -> Result<File, tempfile::PersistError>,
-) -> anyhow::Result<()> {
-    let directory = get_parent_directory(path);
-    let write = || {
-        std::fs::create_dir_all(directory)?;
-        let mut file = NamedTempFile::new_in(directory)?;
-        file.as_file().set_permissions(Permissions::from_mode(mode))?;
-        file.write_all(contents.as_bytes())?;
-        persist_file(file, path, persist)
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+/// Creates a hidden temporary file in the directory of `target`.
+pub(crate) fn create_file_beside(
+    target: &Path,
+    mut builder: tempfile::Builder<'_, '_>,
+) -> std::io::Result<NamedTempFile> {
+    let directory = get_parent_directory(target);
+    // The library's message names the temporary file instead of the directory.
+    builder.prefix(".leafsign-").tempfile_in(directory).map_err(|error| {
+        let cause = directory.metadata().err().unwrap_or(error.kind().into());
+        std::io::Error::new(error.kind(), format!("directory {}: {cause}", directory.display()))
+    })
 }

@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,6 +10,7 @@ use anyhow::ensure;
 use clap::builder::{PathBufValueParser, TypedValueParser};
 
 use crate::UsageError;
+use crate::platform::clone_standard_input;
 
 /// Above the longest signature, eight levels of `h25w1`, as a C array in UTF-16.
 const MAX_SMALL_FILE_LEN: u64 = 1 << 20;
@@ -36,7 +36,7 @@ pub fn open_input(path: &Path) -> anyhow::Result<File> {
     if IS_STANDARD_INPUT_OPEN.swap(true, Relaxed) {
         return Err(UsageError("only one argument can be standard input".into()).into());
     }
-    Ok(std::io::stdin().as_fd().try_clone_to_owned()?.into())
+    Ok(clone_standard_input()?)
 }
 
 /// Reads a key, a signature or a client file, and refuses a file that is too long for any of them.

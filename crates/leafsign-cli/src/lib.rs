@@ -25,6 +25,8 @@ pub mod formats;
 pub mod input;
 pub mod login;
 pub mod output;
+pub mod output_file;
+mod platform;
 mod profiles;
 mod program;
 mod redaction;

@@ -1,98 +1,22 @@
-//! Standard output, prompts and output files.
+//! Standard output, standard error and prompts.
 
-use std::fs::{File, Permissions};
-use std::io::{BufWriter, ErrorKind, Write};
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::io::Write;
+use std::path::Path;
 use std::process::ExitCode;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Context;
 use leafsign_protocol::ErrorCode;
-use rustix::fs::Access;
 use serde::Serialize;
-use tempfile::{NamedTempFile, PersistError};
 
 use crate::GlobalOptions;
-use crate::files::{get_parent_directory, persist_file};
 
 /// Whether standard output holds a command's data, so that its report goes to standard error.
 static IS_STANDARD_OUTPUT_RESERVED: AtomicBool = AtomicBool::new(false);
 
 /// Whether standard output ends inside an array that is a member of the command's JSON document.
 static IS_ARRAY_OPEN: AtomicBool = AtomicBool::new(false);
-
-/// A file that appears under its name only once it is complete. Standard output (`-`), devices and
-/// pipes are written directly, and a mounted file is overwritten at the end.
-pub struct OutputFile {
-    writer: BufWriter<Box<dyn Write + Send>>,
-    /// The temporary file, and the regular file that it replaces.
-    replacement: Option<(NamedTempFile, PathBuf)>,
-    path: PathBuf,
-}
-
-/// What an output path refers to.
-enum Destination {
-    StandardOutput,
-    /// A device, a pipe or an inherited descriptor.
-    Stream,
-    /// A regular file, which may not exist yet; for a symbolic link, its target.
-    File(PathBuf),
-}
-
-impl OutputFile {
-    pub fn create(path: &Path) -> anyhow::Result<Self> {
-        Self::open_writer(path).with_context(|| format_write_error(path))
-    }
-
-    /// Moves the file to its name. It then survives a power loss.
-    pub fn commit(mut self) -> anyhow::Result<()> {
-        let rename = |(file, target): (_, PathBuf)| {
-            persist_file(file, &target, |file| match file.persist(&target) {
-                Err(error) if is_mount_point(&target) => overwrite_file(&error.file, &target)
-                    .map_err(|cause| PersistError { error: cause, ..error }),
-                result => result,
-            })
-        };
-        let result = self.writer.flush().and_then(|()| self.replacement.map_or(Ok(()), rename));
-        result.with_context(|| format_write_error(&self.path))
-    }
-
-    fn open_writer(path: &Path) -> std::io::Result<Self> {
-        reserve_standard_output(path);
-        let (writer, replacement): (Box<dyn Write + Send>, _) = match find_destination(path)? {
-            Destination::StandardOutput => (Box::new(StandardOutput), None),
-            Destination::Stream => (Box::new(File::options().append(true).open(path)?), None),
-            Destination::File(target) => {
-                let file = create_temporary_file(&target)?;
-                (Box::new(file.as_file().try_clone()?), Some((file, target)))
-            }
-        };
-        Ok(Self { writer: BufWriter::new(writer), replacement, path: path.into() })
-    }
-}
-
-/// Copies `source` into `target`, for a mount point, which cannot be replaced.
-fn overwrite_file(source: &NamedTempFile, target: &Path) -> std::io::Result<File> {
-    let mut file = File::create(target)?;
-    std::io::copy(&mut source.reopen()?, &mut file)?;
-    file.sync_all().map(|()| file)
-}
-
-/// Returns whether a file is mounted at `path`. An output there is overwritten, and not replaced.
-#[cfg(target_os = "linux")]
-pub fn is_mount_point(path: &Path) -> bool {
-    use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
-    statx(CWD, path, AtFlags::empty(), StatxFlags::empty())
-        .is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
-}
-
-#[cfg(not(target_os = "linux"))]
-pub fn is_mount_point(_path: &Path) -> bool {
-    false
-}
 
 pub fn is_standard_output(path: &Path) -> bool {
     ["-", "/dev/stdout", "/dev/fd/1", "/proc/self/fd/1"].iter().any(|name| path == Path::new(name))
@@ -101,121 +25,6 @@ pub fn is_standard_output(path: &Path) -> bool {
 /// If `path` is standard output, sends every later report and JSON error to standard error.
 pub fn reserve_standard_output(path: &Path) {
     IS_STANDARD_OUTPUT_RESERVED.fetch_or(is_standard_output(path), Relaxed);
-}
-
-/// Checks that each of `paths` can be written, and changes none of them.
-pub fn check_outputs<'a>(paths: impl IntoIterator<Item = &'a Path>) -> anyhow::Result<()> {
-    let mut checked_directories = std::collections::HashSet::new();
-    let mut check_output = |path: &Path| match find_destination(path)? {
-        Destination::StandardOutput => Ok(()),
-        // Opening and closing a named pipe would end its reader's input.
-        Destination::Stream => Ok(rustix::fs::access(path, Access::WRITE_OK)?),
-        Destination::File(target) => {
-            let directory = get_parent_directory(&target);
-            if is_mount_point(&target) {
-                File::options().write(true).open(&target)?;
-            } else if is_protected_by_sticky_bit(&target) {
-                let cause = "another user owns it, and its directory has the sticky bit";
-                return Err(std::io::Error::new(ErrorKind::PermissionDenied, cause));
-            }
-            if checked_directories.insert(directory.to_owned()) {
-                // A full disk still accepts an empty file.
-                create_temporary_file(&target)?.as_file().write_all(&[0])?;
-            }
-            std::io::Result::Ok(())
-        }
-    };
-    paths
-        .into_iter()
-        .try_for_each(|path| check_output(path).with_context(|| format_write_error(path)))
-}
-
-/// Returns whether the sticky bit of its directory forbids this process to replace the file `path`.
-fn is_protected_by_sticky_bit(path: &Path) -> bool {
-    const STICKY_BIT: u32 = 0o1000;
-    let user_id = rustix::process::geteuid().as_raw();
-    let read_foreign_metadata = |path: &Path| path.metadata().ok().filter(|it| it.uid() != user_id);
-    read_foreign_metadata(path).is_some()
-        && read_foreign_metadata(get_parent_directory(path))
-            .is_some_and(|it| it.mode() & STICKY_BIT != 0)
-        && !can_override_ownership()
-}
-
-#[cfg(target_os = "linux")]
-fn can_override_ownership() -> bool {
-    use rustix::thread::{CapabilitySet, capabilities};
-    capabilities(None).is_ok_and(|sets| sets.effective.contains(CapabilitySet::FOWNER))
-}
-
-#[cfg(not(target_os = "linux"))]
-fn can_override_ownership() -> bool {
-    rustix::process::geteuid().is_root()
-}
-
-fn find_destination(path: &Path) -> std::io::Result<Destination> {
-    if is_standard_output(path) {
-        return Ok(Destination::StandardOutput);
-    }
-    let is_descriptor =
-        ["/dev/stderr", "/dev/fd", "/proc/self/fd"].iter().any(|prefix| path.starts_with(prefix));
-    let ends_in_file_name =
-        path.file_name().is_some_and(|name| path.as_os_str().as_bytes().ends_with(name.as_bytes()));
-    let metadata = match path.symlink_metadata() {
-        Err(error) if error.kind() == ErrorKind::NotFound && ends_in_file_name => {
-            return Ok(Destination::File(path.into()));
-        }
-        result => result?,
-    };
-    let is_link = metadata.is_symlink();
-    match if is_link { path.metadata()? } else { metadata } {
-        metadata if metadata.is_dir() => Err(ErrorKind::IsADirectory.into()),
-        metadata if !metadata.is_file() || is_descriptor => Ok(Destination::Stream),
-        _ => Ok(Destination::File(if is_link { path.canonicalize()? } else { path.into() })),
-    }
-}
-
-/// Creates the file that will replace `target`. Its mode grants other users no access that the umask
-/// or the mode of an existing `target` denies them.
-fn create_temporary_file(target: &Path) -> std::io::Result<NamedTempFile> {
-    let directory = get_parent_directory(target);
-    let create_file = |mode: u32| {
-        let mut builder = tempfile::Builder::new();
-        builder.prefix(".leafsign-").permissions(Permissions::from_mode(0o600 | (mode & 0o066)));
-        // The library's message names the temporary file instead of the directory.
-        builder.tempfile_in(directory).map_err(|error| {
-            let cause = directory.metadata().err().unwrap_or(error.kind().into());
-            std::io::Error::new(error.kind(), format!("directory {}: {cause}", directory.display()))
-        })
-    };
-    let Ok(metadata) = target.metadata() else { return create_file(0o666) };
-    let file = create_file(metadata.mode())?;
-    if file.as_file().metadata()?.gid() == metadata.gid() {
-        return Ok(file);
-    }
-    // With another group, only the permissions that every user had are safe.
-    let common_bits = metadata.mode() & (metadata.mode() >> 3) & 0o7;
-    create_file((common_bits << 3) | common_bits)
-}
-
-fn format_write_error(path: &Path) -> String {
-    format!("cannot write {}", path.display())
-}
-
-impl Write for OutputFile {
-    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-        self.writer.write(bytes)
-    }
-
-    fn flush(&mut self) -> std::io::Result<()> {
-        self.writer.flush()
-    }
-}
-
-/// Writes `bytes` to `path` atomically.
-pub fn write_file(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
-    let mut file = OutputFile::create(path)?;
-    file.write_all(bytes).with_context(|| format_write_error(path))?;
-    file.commit()
 }
 
 /// Standard output. If the reader has closed the pipe, a write exits with 1 and no message.

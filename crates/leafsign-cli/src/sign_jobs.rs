@@ -20,7 +20,8 @@ use tokio::task::spawn_blocking;
 
 use crate::UsageError;
 use crate::formats::{Prehash, SignatureFormat, open_message_file};
-use crate::output::{is_standard_output, write_file};
+use crate::output::is_standard_output;
+use crate::output_file::write_file;
 use crate::upload_window::UploadWindow;
 
 /// A longer file is streamed by itself.

@@ -1,11 +1,11 @@
 //! Messages in memory and in files.
 
 use std::fs::{File, Metadata};
-use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak, mpsc};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt};
@@ -13,6 +13,7 @@ use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Either, Full, StreamBody};
 use hyper::body::Frame;
 use leafsign_lms::{HssVerifier, VerifyError};
+use positioned_io::ReadAt;
 
 use crate::Error;
 use crate::progress::Progress;
@@ -47,17 +48,26 @@ pub struct MessageFile {
 /// Changes when a file is modified or replaced.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct FileVersion {
-    device_and_inode: (u64, u64),
     len: u64,
-    /// A writer can restore the modification time, but not the change time.
-    times: [i64; 4],
+    modified: Option<SystemTime>,
+    /// The device, the inode and the change time, which a writer cannot restore.
+    #[cfg(unix)]
+    identity: (u64, u64, i64, i64),
+    /// The creation time.
+    #[cfg(not(unix))]
+    identity: Option<SystemTime>,
 }
 
 impl From<&Metadata> for FileVersion {
     fn from(metadata: &Metadata) -> Self {
-        let times =
-            [metadata.mtime(), metadata.mtime_nsec(), metadata.ctime(), metadata.ctime_nsec()];
-        Self { device_and_inode: (metadata.dev(), metadata.ino()), len: metadata.len(), times }
+        #[cfg(unix)]
+        let identity = {
+            use std::os::unix::fs::MetadataExt;
+            (metadata.dev(), metadata.ino(), metadata.ctime(), metadata.ctime_nsec())
+        };
+        #[cfg(not(unix))]
+        let identity = metadata.created().ok();
+        Self { len: metadata.len(), modified: metadata.modified().ok(), identity }
     }
 }
 
@@ -117,7 +127,7 @@ impl MessageFile {
     /// Withholds the last chunk of a modified file, so that no signer gets a mix of two versions.
     fn read_chunk(&self, offset: u64) -> Result<Bytes, Error> {
         let mut chunk = vec![0; CHUNK_LEN.min(self.get_len() - offset) as usize];
-        let result = self.file.read_exact_at(&mut chunk, offset);
+        let result = self.file.read_exact_at(offset, &mut chunk);
         let end_offset = offset + chunk.len() as u64;
         self.max_read_offset.fetch_max(end_offset, Relaxed);
         let is_last = end_offset == self.get_len();
@@ -131,7 +141,7 @@ impl MessageFile {
     }
 
     fn check_unmodified(&self) -> std::io::Result<()> {
-        let has_more_bytes = self.file.read_at(&mut [0], self.get_len())? > 0;
+        let has_more_bytes = self.file.read_at(self.get_len(), &mut [0])? > 0;
         let metadata =
             if self.is_at_path { self.path.metadata()? } else { self.file.metadata()? };
         if has_more_bytes || FileVersion::from(&metadata) != FileVersion::from(&self.metadata) {

@@ -10,11 +10,12 @@ extern crate leafsign_cli;
 
 mod commands;
 mod deployment;
+mod files;
 mod node;
 mod operator;
 mod secrets;
 
-use leafsign_cli::{GlobalOptions, UsageError, exit, files, input, output, time};
+use leafsign_cli::{GlobalOptions, UsageError, exit, input, output, output_file, time};
 use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_protocol::{MIN_WIRE_VERSION, RELEASE, WIRE_VERSION};
 

@@ -20,7 +20,8 @@ use crate::audit_search::{
 };
 use crate::connection::run_with_client;
 use crate::input::open_input;
-use crate::output::{OutputFile, print_bytes, print_result, start_array_document};
+use crate::output::{print_bytes, print_result, start_array_document};
+use crate::output_file::OutputFile;
 use crate::time::{format_time, parse_time_ms};
 use crate::tokens::resolve_token_id;
 use crate::{GlobalOptions, UsageError};

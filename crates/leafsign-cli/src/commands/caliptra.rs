@@ -17,7 +17,8 @@ use crate::caliptra::{Bundle, Role};
 use crate::connection::run_with_client;
 use crate::formats::read_public_key;
 use crate::input::{is_standard_input, read_small_file};
-use crate::output::{check_outputs, print_result, reserve_standard_output, write_file};
+use crate::output::{print_result, reserve_standard_output};
+use crate::output_file::{check_outputs, write_file};
 
 #[derive(clap::Subcommand)]
 pub enum Action {

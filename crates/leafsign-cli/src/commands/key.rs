@@ -17,8 +17,9 @@ use serde_json::json;
 
 use crate::output::{
     format_table, format_table_with_header, is_standard_output, print_bytes, print_result,
-    reserve_standard_output, write_file,
+    reserve_standard_output,
 };
+use crate::output_file::write_file;
 use crate::profiles::{ProfileName, format_next_steps};
 use crate::time::format_time;
 use crate::{GlobalOptions, UsageError};

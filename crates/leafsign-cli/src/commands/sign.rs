@@ -2,7 +2,6 @@
 
 use std::collections::{HashMap, HashSet};
 use std::io::IsTerminal;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -20,9 +19,9 @@ use crate::connection::run_with_client;
 use crate::formats::{Prehash, SignatureFormat, is_stream, list_signed_files, read_public_key};
 use crate::input::is_standard_input;
 use crate::input::parse_pair;
-use crate::output::{
-    check_outputs, is_mount_point, is_standard_output, print_result, reserve_standard_output,
-};
+use crate::output::{is_standard_output, print_result, reserve_standard_output};
+use crate::output_file::check_outputs;
+use crate::platform::is_mount_point;
 use crate::profiles::{can_have_sign_defaults, get_sign_defaults};
 use crate::sign_jobs::{FileJob, FileResult, MAX_GROUP_BYTE_COUNT, SignOptions, sign_files};
 use crate::{GlobalOptions, UsageError};
@@ -155,7 +154,7 @@ pub fn create_annotations(
 
 /// Through a symbolic link or a mount, an output can be an input, or the output of another input.
 fn check_outputs_are_distinct(jobs: &[FileJob], args: &Args) -> Result<(), UsageError> {
-    let get_inode = |path: &Path| path.metadata().ok().map(|file| (file.dev(), file.ino()));
+    let get_inode = |path: &Path| file_id::get_file_id(path).ok();
     let mounted_outputs = jobs.iter().map(|job| &job.output).filter(|path| is_mount_point(path));
     let overwritten_inodes: HashSet<_> =
         mounted_outputs.filter_map(|path| get_inode(path)).collect();

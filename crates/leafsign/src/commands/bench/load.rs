@@ -16,7 +16,8 @@ use leafsign_bench::workload::Workload;
 use leafsign_protocol::limits::MAX_BATCH_COUNT;
 
 use super::setup::WorkloadArgs;
-use crate::output::{StandardOutput, check_outputs, is_standard_output, reserve_standard_output};
+use crate::output::{StandardOutput, is_standard_output, reserve_standard_output};
+use crate::output_file::check_outputs;
 use crate::time::parse_duration_seconds;
 use crate::{GlobalOptions, UsageError};
 

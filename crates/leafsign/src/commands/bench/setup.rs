@@ -11,9 +11,8 @@ use leafsign_protocol::http::DEFAULT_PARAMS;
 use serde_json::json;
 
 use crate::GlobalOptions;
-use crate::output::{
-    check_outputs, is_standard_output, print_bytes, print_result, reserve_standard_output,
-};
+use crate::output::{is_standard_output, print_bytes, print_result, reserve_standard_output};
+use crate::output_file::check_outputs;
 use crate::time::parse_duration_seconds;
 
 #[derive(clap::Args)]
