@@ -18,11 +18,11 @@ impl Raft {
     /// Returns the last durable one of the first `max_count` entries, if H3 lets the mark move there.
     fn find_mark_within(&self, max_count: u64) -> Option<Mark> {
         let (head, durable) = (self.head?, self.get_durable_mark(max_count)?);
-        let passes_mark = self.log.passes(head.mark) || is_mutant!(MovesMarkAcrossFork);
+        let covers_mark = self.log.covers_mark(head.mark) || is_mutant!(MovesMarkAcrossFork);
         let is_later = head.mark.is_none_or(|mark| mark.position < durable.position);
         // Without a leader, the heads stay as a restart found them, so that their rollback shows (S7).
         let is_current = durable.position.ballot() == self.vote && self.has_heard_leader();
-        (is_current && passes_mark && is_later).then_some(durable)
+        (is_current && covers_mark && is_later).then_some(durable)
     }
 
     /// Tells the peers of the head's new `mark`, which is of `ballot`.

@@ -21,7 +21,7 @@ pub(super) enum MarkRelation {
 
 impl Raft {
     /// Returns the last entry that `commits` and the voters' `heads` do not show to be on a dead fork.
-    /// `has_mark_limit` is whether the last ballot's leader is known to follow H12, unlike release 0.3.0.
+    /// `has_mark_limit` is whether the last ballot's leader has followed H12, as from cluster version 4 on.
     pub fn find_last_viable_entry(
         &self,
         commits: impl Iterator<Item = Mark>,

@@ -81,7 +81,7 @@ impl Log {
 
     /// Returns whether this log holds every entry up to `mark` that can have been committed: it
     /// contains `mark`, or ends in a higher ballot (H4).
-    pub fn passes(&self, mark: Option<Mark>) -> bool {
+    pub fn covers_mark(&self, mark: Option<Mark>) -> bool {
         let Some(mark) = mark else { return true };
         let ballot = mark.position.ballot();
         // The base is committed, so an entry of its ballot before it is an ancestor or is dead.
@@ -92,7 +92,7 @@ impl Log {
     /// Returns whether a candidate with this log counts a vote whose head has `mark`, and whose
     /// sender requires a log that reaches `floor` (H4).
     pub fn counts_vote(&self, mark: Option<Mark>, floor: Option<LogPosition>) -> bool {
-        (self.passes(mark) || is_mutant!(IgnoresVoteMark))
+        (self.covers_mark(mark) || is_mutant!(IgnoresVoteMark))
             && floor <= self.get_last().map(|last| last.position)
     }
 

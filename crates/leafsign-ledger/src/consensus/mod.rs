@@ -254,7 +254,7 @@ impl Raft {
 
     /// Returns whether the log holds all that this slot has acknowledged.
     pub fn is_intact(&self) -> bool {
-        self.head.is_some_and(|head| self.log.passes(head.mark))
+        self.head.is_some_and(|head| self.log.covers_mark(head.mark))
     }
 
     /// Returns whether this replica can vote and acknowledge.
@@ -404,11 +404,8 @@ impl Raft {
         let head = self.head?;
         let mark = self.find_next_mark();
         let is_vote_due = self.election.unsent_vote.is_some() && head.vote < self.vote;
-        (mark.is_some() || is_vote_due).then_some(HeadUpdate {
-            vote: self.vote.max(head.vote),
-            mark: mark.or(head.mark),
-            excludes_release_0_3: true,
-        })
+        (mark.is_some() || is_vote_due)
+            .then_some(HeadUpdate { vote: self.vote.max(head.vote), mark: mark.or(head.mark) })
     }
 
     /// Sends the vote or the acknowledgement that waited for `head`.

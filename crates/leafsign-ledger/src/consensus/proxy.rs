@@ -13,26 +13,18 @@ impl Raft {
     pub fn find_blocked_update(&self) -> Option<HeadUpdate> {
         if self.is_leader() {
             let mark = self.find_blocked_mark()?;
-            return Some(HeadUpdate {
-                vote: self.vote,
-                mark: Some(mark),
-                excludes_release_0_3: true,
-            });
+            return Some(HeadUpdate { vote: self.vote, mark: Some(mark) });
         }
         let vote = self.find_campaign_ballot()?;
         let has_voted = |voter| self.count_vote(voter, vote).is_some_and(Confirmation::is_own);
-        self.log.get_members().has_quorum(has_voted).then_some(HeadUpdate {
-            vote,
-            mark: None,
-            excludes_release_0_3: true,
-        })
+        self.log.get_members().has_quorum(has_voted).then_some(HeadUpdate { vote, mark: None })
     }
 
     /// Returns whether `head` could vote for this log in a higher ballot (H4).
     pub fn can_use_head(&self, head: &Head) -> bool {
         self.log.get_members().is_voter(head.id)
             && head.vote.term.epoch <= self.log.get_last_ballot().term.epoch
-            && (self.log.passes(head.mark) || is_mutant!(ProxyIgnoresMark))
+            && (self.log.covers_mark(head.mark) || is_mutant!(ProxyIgnoresMark))
     }
 
     /// Returns the writes to `heads` that give `blocked` a quorum, or none if they would not suffice.

@@ -38,10 +38,10 @@ impl Replica {
         self.stored_peer_heads.clone_from(&peer_heads);
         let view = GroupView {
             has_heads: self.summary.header.has_heads(),
+            needs_migration: self.needs_migration(),
             log: self.raft.get_log(),
             statuses: &statuses,
             delayed_slots: &self.list_delayed_slots(),
-            slots_blocking_upgrade: &self.list_slots_blocking_upgrade(&statuses),
             nodes: &nodes,
             heads,
             may_campaign: self.gate.may_campaign(),
@@ -49,7 +49,9 @@ impl Replica {
                 if cold_start.has_empty_stores()),
             later_stores_loss: self.find_loss_in_later_stores(),
         };
-        let unconfirmed = self.find_unconfirmed_quorum(&view, &peer_heads).filter(|_| is_lost);
+        let unconfirmed = self
+            .find_unconfirmed_quorum(&view, &peer_heads)
+            .filter(|_| is_lost && !view.needs_migration);
         let diagnosis = is_lost.then(|| match (view.diagnose_group(), unconfirmed) {
             // The highest log coordinates even if only the others have usable heads.
             (_, Some(cause)) if view.may_campaign && own.disk.seal.is_none() => {

@@ -82,7 +82,7 @@ impl Replica {
             return;
         }
         let records = self.stores.list_valid_records().map(|(_, record)| record);
-        let later_owner = (records.chain(self.stores.list_overtaken_records()))
+        let later_owner = (records.chain(self.stores.list_superseded_records()))
             .filter_map(|record| find_later_owner(self.raft.get_log(), record))
             .last();
         match (later_owner, self.get_leader()) {

@@ -16,7 +16,7 @@ use crate::reservations::{
     MoveContext, Object, ObjectAddress, ObjectName, Objects, Record, RecordFormat, RecordSet,
     RecordState, SealWrite, StoreLayout, StorePlacement, StoredHead, compute_store_id, resolve_url,
 };
-use crate::timing::{HEAD_READ_INTERVAL, IDLE_ENTRY_INTERVAL, NODE_TIMEOUT, STATUS_INTERVAL};
+use crate::timing::{HEAD_READ_INTERVAL, IDLE_ENTRY_INTERVAL, STATUS_INTERVAL};
 
 #[derive(Clone, Debug)]
 pub struct Stores {
@@ -283,12 +283,6 @@ impl Stores {
         self.records.is_majority(records.filter(|(object, _)| object.get_error().is_none()).count())
     }
 
-    /// Returns whether the record in `store_id` has failed for [`NODE_TIMEOUT`].
-    pub fn is_store_down(&self, store_id: u64) -> bool {
-        let mut objects = self.records.list_objects(&self.objects);
-        objects.any(|(id, object)| id == store_id && object.get_failure_duration() >= NODE_TIMEOUT)
-    }
-
     /// Returns false if a majority of the stores fails or is empty. Empty stores alone do not count:
     /// they are empty for every replica, and a refill or a move may be filling them.
     pub fn can_write_records(&self) -> bool {
@@ -313,7 +307,7 @@ impl Stores {
     }
 
     /// Returns the records that an epoch after the log's has claimed, and then retired.
-    pub fn list_overtaken_records(&self) -> impl Iterator<Item = &Record> {
+    pub fn list_superseded_records(&self) -> impl Iterator<Item = &Record> {
         self.records.list_objects(&self.objects).filter_map(|(store_id, object)| {
             match self.classify_record(store_id, object) {
                 RecordState::Moved(record) if record.owner > self.log_epoch => Some(&**record),

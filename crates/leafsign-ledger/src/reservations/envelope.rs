@@ -1,5 +1,7 @@
 //! What the objects' formats share: `"leafsign"`, a version byte, the fields, and an HMAC.
 
+use std::ops::RangeInclusive;
+
 use aws_lc_rs::hmac;
 use bytes::Bytes;
 use leafsign_protocol::{decode, encode};
@@ -23,27 +25,21 @@ impl From<leafsign_protocol::DecodeError> for FormatError {
     }
 }
 
-/// Encodes an object that has only one part. `excludes_release_0_3` selects the version after `first_version`.
-pub(super) fn encode_object(
-    first_version: u8,
-    excludes_release_0_3: bool,
-    value: &impl Serialize,
-    key: &hmac::Key,
-) -> Bytes {
-    let mut bytes = start_object(first_version + u8::from(excludes_release_0_3), &encode(value));
+/// Encodes an object that has only one part.
+pub(super) fn encode_object(version: u8, value: &impl Serialize, key: &hmac::Key) -> Bytes {
+    let mut bytes = start_object(version, &encode(value));
     append_tag(&mut bytes, key);
     bytes.into()
 }
 
-/// Returns the `value` and the `excludes_release_0_3` of [`encode_object`].
+/// Reverses [`encode_object`]. All `versions` have the same fields.
 pub(super) fn decode_object<T: DeserializeOwned>(
-    first_version: u8,
+    versions: RangeInclusive<u8>,
     bytes: &[u8],
     key: &hmac::Key,
-) -> Result<(T, bool), FormatError> {
+) -> Result<T, FormatError> {
     match split_version(verify_tag(bytes, key)?)? {
-        (version, fields) if version == first_version => Ok((decode(fields)?, false)),
-        (version, fields) if version == first_version + 1 => Ok((decode(fields)?, true)),
+        (version, fields) if versions.contains(&version) => Ok(decode(fields)?),
         (version, _) => Err(FormatError::UnsupportedVersion(version)),
     }
 }

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use super::envelope::{FormatError, decode_object, encode_object};
 
 /// Heads have versions from 128 on, so that no record decodes as one.
-const FORMAT_VERSION: u8 = 128;
+const MIN_FORMAT_VERSION: u8 = 128;
+/// It has the same fields, but release 0.3.0 cannot read it, and so cannot vote with this head.
+const FORMAT_VERSION: u8 = 129;
 
 /// Under one `id`, the vote only rises, and the mark moves only to an entry of the vote's ballot
 /// whose log passes the old mark (H3).
@@ -27,9 +29,6 @@ pub struct Head {
     pub marked_at_ms: u64,
     /// Each write increments it, so that no content, and no version derived from one, repeats.
     pub counter: u64,
-    /// Whether it has the format that release 0.3.0 cannot read (H13). No write clears it.
-    #[serde(skip)]
-    pub excludes_release_0_3: bool,
 }
 
 impl Head {
@@ -40,11 +39,10 @@ impl Head {
     }
 
     pub(super) fn encode(&self, key: &hmac::Key) -> Bytes {
-        encode_object(FORMAT_VERSION, self.excludes_release_0_3, self, key)
+        encode_object(FORMAT_VERSION, self, key)
     }
 
     pub(super) fn decode(bytes: &[u8], key: &hmac::Key) -> Result<Self, FormatError> {
-        let (head, excludes_release_0_3) = decode_object(FORMAT_VERSION, bytes, key)?;
-        Ok(Self { excludes_release_0_3, ..head })
+        decode_object(MIN_FORMAT_VERSION..=FORMAT_VERSION, bytes, key)
     }
 }

@@ -10,7 +10,9 @@ use super::head::Head;
 use super::store_id::compute_store_id;
 
 /// Redirects have versions from 192 on, so that no head decodes as one.
-const FORMAT_VERSION: u8 = 192;
+const MIN_FORMAT_VERSION: u8 = 192;
+/// It has the same fields, but release 0.3.0 cannot read it.
+const FORMAT_VERSION: u8 = 193;
 
 /// A *reservation* has no `head`, and points to the source of a transfer. A *release* has replaced
 /// `head` in that source, and points to the reservation.
@@ -42,13 +44,10 @@ impl HeadRedirect {
     }
 
     pub(super) fn encode(&self, key: &hmac::Key) -> Bytes {
-        let excludes_release_0_3 = self.head.is_some_and(|head| head.excludes_release_0_3);
-        encode_object(FORMAT_VERSION, excludes_release_0_3, self, key)
+        encode_object(FORMAT_VERSION, self, key)
     }
 
     pub(super) fn decode(bytes: &[u8], key: &hmac::Key) -> Result<Self, FormatError> {
-        let (redirect, excludes_release_0_3) = decode_object::<Self>(FORMAT_VERSION, bytes, key)?;
-        let head = redirect.head.map(|head| Head { excludes_release_0_3, ..head });
-        Ok(Self { head, ..redirect })
+        decode_object(MIN_FORMAT_VERSION..=FORMAT_VERSION, bytes, key)
     }
 }

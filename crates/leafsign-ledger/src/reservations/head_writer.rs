@@ -24,8 +24,6 @@ pub struct StoredHead(pub(super) Head);
 pub struct HeadUpdate {
     pub vote: Ballot,
     pub mark: Option<Mark>,
-    /// Sets [`Head::excludes_release_0_3`].
-    pub excludes_release_0_3: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -239,7 +237,7 @@ impl HeadWriter {
 
 pub(super) fn apply_update(
     known: Head,
-    HeadUpdate { vote, mark, excludes_release_0_3 }: HeadUpdate,
+    HeadUpdate { vote, mark }: HeadUpdate,
     wall_time_ms: u64,
 ) -> Head {
     assert!(vote >= known.vote, "vote {vote:?} is below the head's {:?}", known.vote);
@@ -249,7 +247,6 @@ pub(super) fn apply_update(
         "mark {mark:?} is not of ballot {vote:?}"
     );
     let marked_at_ms = if is_moved { wall_time_ms } else { known.marked_at_ms };
-    let excludes_release_0_3 = excludes_release_0_3 || known.excludes_release_0_3;
     let counter = known.counter + 1;
-    Head { vote, mark, marked_at_ms, counter, excludes_release_0_3, ..known }
+    Head { vote, mark, marked_at_ms, counter, ..known }
 }

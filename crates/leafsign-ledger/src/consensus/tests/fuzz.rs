@@ -221,7 +221,7 @@ impl Schedule {
             let log = raft.get_log();
             let accepts_log = |(voter, head): &(&Raft, &Head)| {
                 let last = voter.get_log().get_last().filter(|_| voter.is_intact());
-                log.passes(head.mark) && find_position(last) <= find_position(log.get_last())
+                log.covers_mark(head.mark) && find_position(last) <= find_position(log.get_last())
             };
             let can_vote = |id| voters().filter(accepts_log).any(|(_, head)| head.id == id);
             raft.is_voter() && raft.is_intact() && log.get_members().has_quorum(can_vote)

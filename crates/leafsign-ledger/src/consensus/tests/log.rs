@@ -33,13 +33,13 @@ fn passes_a_mark_that_it_contains_or_whose_ballot_it_has_outlived() {
             (&[3], b"fork", false),
             (&[4], b"fork", false),
         ] {
-            let is_passed = log.passes(create_mark(term_numbers, payload));
+            let is_passed = log.covers_mark(create_mark(term_numbers, payload));
             assert_eq!(is_passed, expected, "{term_numbers:?}, compacted_count {compacted_count}");
         }
     }
     log.compact(5, 0);
-    assert!(log.passes(create_mark(&[1, 1, 1, 3], b"own")));
-    assert!(!log.passes(create_mark(&[4], b"fork")));
+    assert!(log.covers_mark(create_mark(&[1, 1, 1, 3], b"own")));
+    assert!(!log.covers_mark(create_mark(&[4], b"fork")));
 }
 
 #[test]

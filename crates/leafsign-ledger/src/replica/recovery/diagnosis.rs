@@ -19,15 +19,15 @@ pub enum Diagnosis {
 
 /// What one replica knows while no group commits.
 pub struct GroupView<'a> {
-    /// Whether the cluster has switched to heads.
+    /// False for data from before cluster version 3, whose heads show nothing.
     pub has_heads: bool,
+    /// Whether `log` ends below the lowest cluster version that can run.
+    pub needs_migration: bool,
     pub log: &'a Log,
     /// Of the replicas that answer; the first is that of `log`'s owner.
     pub statuses: &'a [&'a PeerStatus],
     /// The replicas that may answer again at any moment.
     pub delayed_slots: &'a [Slot],
-    /// The replicas whose failed store is no longer awaited.
-    pub slots_blocking_upgrade: &'a [Slot],
     pub nodes: &'a NodeReport,
     /// Of the heads in `statuses`.
     pub heads: HeadsAssessment,
@@ -58,6 +58,9 @@ impl GroupView<'_> {
                 SealCause::RolledBack(loss) => self.describe_loss(loss),
                 cause => cause,
             });
+        }
+        if self.needs_migration {
+            return Diagnosis::Sealed(self.describe_refusals());
         }
         let has_quorum = |worst: &VoteOutcome| {
             self.log.get_members().has_quorum(|id| self.predict_vote(id) <= *worst)
@@ -99,17 +102,12 @@ impl GroupView<'_> {
             head.id == id && self.is_in_log_epoch(status) && self.log.counts_vote(head.mark, floor)
         };
         match status.head.0.map(|report| (report.access, report.vote_floor)) {
-            _ if self.slots_blocking_upgrade.contains(&id.slot) => VoteOutcome::Refused,
             Some((HeadAccess::Unavailable, _)) => VoteOutcome::Delayed,
             Some((HeadAccess::Contested(head), _)) if is_counted(head, None) => {
                 VoteOutcome::Delayed
             }
             _ if status.disk.seal.is_some() => VoteOutcome::Refused,
             Some((HeadAccess::Owned(head), floor)) if is_counted(head, floor) => {
-                VoteOutcome::Counted
-            }
-            // Release 0.2.0 has no head.
-            None if status.disk.id == id && self.log.counts_vote(None, status.disk.last) => {
                 VoteOutcome::Counted
             }
             _ => VoteOutcome::Refused,
@@ -159,7 +157,7 @@ impl GroupView<'_> {
             self.describe_loss(loss)
         } else if !is_majority(eligible_count, self.nodes.replica_count) {
             self.describe_disk_count(eligible_count)
-        } else if !self.has_heads {
+        } else if self.needs_migration {
             SealCause::UpgradePending
         } else if let Some(status) = claimed.filter(|_| !self.has_empty_stores) {
             SealCause::RolledBack(Loss::LaterEpoch(get_vote_epoch(status)))
@@ -203,6 +201,6 @@ fn get_vote_epoch(status: &PeerStatus) -> Epoch {
 
 /// Returns the mark of `head` if `log` does not pass it.
 pub fn find_loss(log: &Log, head: &Head) -> Option<Loss> {
-    let mark = head.mark.filter(|_| !log.passes(head.mark))?;
+    let mark = head.mark.filter(|_| !log.covers_mark(head.mark))?;
     Some(Loss::MissingEntry(mark.position))
 }

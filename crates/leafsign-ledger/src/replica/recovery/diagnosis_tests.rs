@@ -10,7 +10,7 @@ use crate::consensus::{Entry, Log, Members};
 use crate::replica::messages::{DiskReport, HeadAccess, HeadReport, PeerStatus};
 use crate::replica::seal_cause::{Loss, SealCause};
 use crate::reservations::Head;
-use crate::state::HEADS_VERSION;
+use crate::state::{CLUSTER_VERSION, HEADS_VERSION, MIN_CLUSTER_VERSION};
 
 const TOO_FEW_DISKS: Diagnosis =
     Diagnosis::Sealed(SealCause::TooFewDisks { eligible_count: 1, replica_count: 3 });
@@ -39,7 +39,7 @@ impl Fixture {
             log: Log::new(Some(marks[1]), Members::new(ids.into())),
             nodes,
             heads: ids.map(|id| Head { id, mark: Some(marks[1]), ..Head::default() }),
-            cluster_version: HEADS_VERSION,
+            cluster_version: CLUSTER_VERSION,
             delayed_slots: Vec::new(),
             may_campaign: true,
             later_stores_loss: None,
@@ -59,7 +59,7 @@ impl Fixture {
             nodes: &self.nodes,
             heads: self.nodes.assess_heads(&heads),
             may_campaign: self.may_campaign,
-            slots_blocking_upgrade: &[],
+            needs_migration: self.cluster_version < MIN_CLUSTER_VERSION,
             has_empty_stores: false,
             later_stores_loss: self.later_stores_loss,
         };
@@ -82,7 +82,7 @@ fn create_status(disk: &DiskReport, access: HeadAccess) -> PeerStatus {
         is_confirmed: false,
     };
     PeerStatus {
-        version: NodeVersion { release: "1".into(), max_cluster_version: HEADS_VERSION },
+        version: NodeVersion { release: "1".into(), max_cluster_version: CLUSTER_VERSION },
         role: Role::Follower,
         vote: Ballot::default(),
         members: Default::default(),
@@ -168,10 +168,20 @@ fn tells_lost_heads_from_an_unfinished_upgrade() {
         HeadAccess::Missing,
     ];
     assert_eq!(fixture.diagnose(&accesses), Diagnosis::Sealed(SealCause::StoresEmpty));
-    fixture.cluster_version -= 1;
+    fixture.cluster_version = HEADS_VERSION - 1;
     assert_eq!(fixture.diagnose(&accesses), Diagnosis::Sealed(SealCause::UpgradePending));
     fixture.nodes.participants[1..].iter_mut().for_each(|disk| disk.is_quorum_eligible = false);
     assert_eq!(fixture.diagnose(&accesses), TOO_FEW_DISKS);
+}
+
+#[test]
+fn elects_no_log_that_needs_a_migration() {
+    let mut fixture = Fixture::new();
+    fixture.cluster_version = MIN_CLUSTER_VERSION - 1;
+    for may_campaign in [true, false] {
+        fixture.may_campaign = may_campaign;
+        assert_eq!(fixture.diagnose_owned(), Diagnosis::Sealed(SealCause::UpgradePending));
+    }
 }
 
 #[test]

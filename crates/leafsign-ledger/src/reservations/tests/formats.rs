@@ -2,6 +2,7 @@ use leafsign_protocol::{Ballot, LogPosition, Mark, ReplicaId, Sectors, Slot, Ter
 
 use super::*;
 use crate::KeyEncryptionKey;
+use crate::reservations::envelope::encode_object;
 use crate::reservations::envelope::{FormatError, TAG_BYTES, append_tag};
 
 /// The record that `leafsign dev` of release 0.2.0 wrote for two keys, and its key-encryption key.
@@ -24,7 +25,6 @@ const HEAD: Head = Head {
     mark: Some(MAX_MARK),
     marked_at_ms: 5,
     counter: 6,
-    excludes_release_0_3: true,
 };
 
 /// Returns a record whose header is as long as one can be.
@@ -76,16 +76,12 @@ fn decodes_what_it_encodes() {
 }
 
 #[test]
-fn keeps_the_formats_of_release_0_3_until_a_head_excludes_it() {
-    let key = create_key();
-    for (excludes_release_0_3, expected) in [(false, [128, 192]), (true, [129, 193])] {
-        let head = Head { excludes_release_0_3, ..HEAD };
-        let redirect = HeadRedirect { head: Some(head), ..create_redirect() };
-        let objects = [head.encode(&key), redirect.encode(&key)];
-        assert_eq!(Head::decode(&objects[0], &key), Ok(head));
-        assert_eq!(HeadRedirect::decode(&objects[1], &key), Ok(redirect));
-        assert_eq!(objects.map(|bytes| bytes[b"leafsign".len()]), expected);
-    }
+fn reads_the_formats_of_release_0_3_and_writes_later_ones() {
+    let (key, redirect) = (create_key(), create_redirect());
+    let objects = [HEAD.encode(&key), redirect.encode(&key)];
+    assert_eq!(objects.map(|bytes| bytes[b"leafsign".len()]), [129, 193]);
+    assert_eq!(Head::decode(&encode_object(128, &HEAD, &key), &key), Ok(HEAD));
+    assert_eq!(HeadRedirect::decode(&encode_object(192, &redirect, &key), &key), Ok(redirect));
 }
 
 #[test]

@@ -21,7 +21,6 @@ fn create_head(index: u64) -> Head {
         mark: Some(mark),
         marked_at_ms: 0,
         counter: index,
-        excludes_release_0_3: true,
     }
 }
 
@@ -67,11 +66,7 @@ impl Fixture {
     /// Returns the request that the writer starts when Raft asks for the vote and the mark of `goal`.
     fn find_request(&mut self, goal: Option<Head>) -> Option<StoreRequest> {
         self.now += BATCH_INTERVAL;
-        let update = goal.map(|Head { vote, mark, .. }| HeadUpdate {
-            vote,
-            mark,
-            excludes_release_0_3: false,
-        });
+        let update = goal.map(|Head { vote, mark, .. }| HeadUpdate { vote, mark });
         self.writer.advance_head(self.now, 0, &mut self.objects, update);
         let mut requests = self.objects.take_requests();
         assert!(requests.len() <= 1, "{requests:?}");
