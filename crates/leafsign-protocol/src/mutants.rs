@@ -110,6 +110,8 @@ pub enum Mutant {
     IgnoresLowCeilings,
     /// A restore trusts records that hold a lost mark.
     IgnoresRecordedSeal,
+    /// A replica answers lookups from an unanchored prefix that it has not verified.
+    TrustsUnverifiedPrefix,
 }
 
 thread_local! {

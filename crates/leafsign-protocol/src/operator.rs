@@ -98,6 +98,9 @@ pub enum OperatorRequest {
     DeclareStoreDestroyed {
         url: String,
     },
+    /// Logs the best copy of an archive's prefix that has failed its verification; answered with `Done`.
+    /// From wire version 6 on.
+    AcceptArchive,
 }
 
 impl OperatorRequest {
@@ -344,6 +347,22 @@ pub struct ReplicaStatus {
     pub unindexed_archive_offset: Appended<Option<u64>>,
     #[serde(default)]
     pub unretired_stores: Appended<Vec<UnretiredStore>>,
+    /// `None` if the archive needs no verification, or has finished it.
+    #[serde(default)]
+    pub archive_verification: Appended<Option<ArchiveVerification>>,
+}
+
+/// A replica's verification of the archive's records from before cluster version 4.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct ArchiveVerification {
+    /// The end of those records.
+    pub prefix_len: u64,
+    /// Until then, the replica defers the requests of the keys that have such records.
+    pub is_copy_verified: bool,
+    /// Why its own copy has failed, until the replicas have agreed on another one.
+    pub copy_failure: Option<String>,
+    /// Why the verification cannot finish without [`OperatorRequest::AcceptArchive`].
+    pub acceptable_failure: Option<String>,
 }
 
 impl ReplicaStatus {

@@ -213,6 +213,7 @@ pub fn decode_state(bytes: &[u8], version: u32) -> Result<LedgerState, DecodeErr
         last_refusal_index: version_4.last_refusal_index,
         audit_head: version_2.audit_head,
         unanchored_archive_len: version_4.unanchored_archive_len,
+        prefix_anchor: None,
         stores: StoreState {
             placement: version_3.placement,
             commands: version_4.store_commands,

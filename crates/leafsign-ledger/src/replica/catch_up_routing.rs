@@ -78,6 +78,10 @@ impl Replica {
         frame: OperatorReplyFrame,
         actions: &mut Vec<Action>,
     ) {
+        if let Some(prefix) = self.prefix.as_mut().filter(|prefix| prefix.awaits_reply(&frame)) {
+            prefix.handle_reply(self.now.monotonic, frame);
+            return self.poll_prefix(actions);
+        }
         if !self.scrub.awaits_reply(&frame) {
             return self.with_catch_up(actions, |catch_up, now| catch_up.handle_reply(now, frame));
         }

@@ -179,6 +179,7 @@ impl Replica {
             self.checkpoints =
                 Checkpoints::new(slot, replica_count, self.dispatched_count, summary.archive_len);
             self.exports.close_exports();
+            self.prefix = None;
         }
         self.summary = summary;
         self.enter_phase(Phase::Following);
@@ -285,6 +286,9 @@ impl Replica {
             JobOutput::ReadFailed { waiter } => {
                 self.scrub.suspect_damage(self.now.monotonic);
                 waiter.into_iter().for_each(|waiter| self.decline_submission(waiter, actions));
+            }
+            JobOutput::PrefixStep { generation, result, installed } => {
+                self.handle_prefix_step(generation, *result, installed, actions)
             }
             JobOutput::Metrics(metrics) => actions.push(Action::Metrics(metrics)),
         }

@@ -110,6 +110,7 @@ impl Replica {
                 status: self.get_peer_status(),
                 health: self.create_health_report(),
                 stall_duration: self.stalls.get_stall_duration(),
+                is_prefix_unverified: self.is_prefix_unverified(),
                 draining_since: self.draining_since,
                 replica_count: self.config.replica_count,
             };

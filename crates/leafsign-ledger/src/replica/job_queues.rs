@@ -30,6 +30,11 @@ impl JobQueues {
         has_room
     }
 
+    /// Counts a new job, whatever the capacity of `queue_kind`.
+    pub fn add_job(&mut self, queue_kind: JobQueueKind) {
+        *self.job_counts.entry(queue_kind).or_default() += 1;
+    }
+
     /// The jobs of checkpoints start without [`Self::admit_job`].
     pub fn finish_job(&mut self, queue_kind: JobQueueKind) {
         if queue_kind != JobQueueKind::Checkpoint {

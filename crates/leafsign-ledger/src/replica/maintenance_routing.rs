@@ -7,7 +7,9 @@ use leafsign_protocol::operator::{
 };
 use leafsign_protocol::{Mark, Priority, Refusal};
 
-use super::maintenance::{CheckpointEvent, Chunk, ExportEvent, ScrubEvent, is_ledger_full};
+use super::maintenance::{
+    CheckpointEvent, Chunk, ExportEvent, PrefixRequest, ScrubEvent, is_ledger_full,
+};
 use super::messages::{PeerMessage, Request};
 use super::requests::Proposer;
 use super::{Action, Replica};
@@ -193,6 +195,13 @@ impl Replica {
             }
             Some(ScrubEvent::Repair { generation, cursor, offset, records, is_verified }) => {
                 Job::repair_archive(generation, cursor, offset, records, is_verified)
+            }
+            Some(ScrubEvent::Request { peer, sequence, offset }) if self.repairs_blocks(offset) => {
+                let message = PeerMessage::PrefixRequest {
+                    sequence,
+                    request: PrefixRequest::Blocks { offset },
+                };
+                return self.send_to_peer(peer, Priority::Log, message, actions);
             }
             Some(ScrubEvent::Request { peer, sequence, offset }) => {
                 // The peer answers only if its history has this replica's mark.

@@ -53,6 +53,11 @@ pub enum PeerMessage {
     ConsensusVote(consensus::Message),
     /// The sender cannot read this tree, so the receiver tries too.
     CheckTree(TreeId),
+    /// Answered with `CopyReply`. Since cluster version 5.
+    PrefixRequest {
+        sequence: u64,
+        request: super::maintenance::PrefixRequest,
+    },
 }
 
 /// The content of a variant that only keeps the indexes of the later ones. Decoding it fails.
@@ -125,6 +130,8 @@ pub enum Request {
         url: String,
         certificate: OperatorId,
     },
+    /// Since cluster version 5.
+    AnchorPrefix(crate::state::PrefixAnchoring),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -148,6 +155,15 @@ pub struct StatusReport {
     pub health: Appended<Option<HealthReport>>,
     /// Those of the sender's files and log, unless it is committing.
     pub revocations: Appended<Vec<RevokedCertificates>>,
+    /// The default from release 0.4.0.
+    pub details: Appended<StatusDetails>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct StatusDetails {
+    /// Whether the sender defers the requests of the keys in the archive's unanchored prefix.
+    pub is_prefix_unverified: bool,
+    pub prefix_report: Option<super::maintenance::PrefixReport>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -33,6 +33,7 @@ mod operator;
 mod peer_routing;
 mod peers;
 mod placement;
+mod prefix_routing;
 mod proposal_queue;
 mod query_queue;
 mod query_routing;
@@ -68,7 +69,7 @@ pub use self::io::{Action, Input, Now};
 use self::job_queues::JobQueues;
 use self::key_builds::KeyBuilds;
 use self::leader::Leader;
-use self::maintenance::{Checkpoints, DiskMonitor, Exports, Scrub};
+use self::maintenance::{Checkpoints, DiskMonitor, Exports, PrefixVerification, Scrub};
 use self::marks::Marks;
 use self::messages::{MAX_ENTRY_BYTES, PeerFrame, PeerMessage};
 use self::operator::AwaitedEpoch;
@@ -141,6 +142,8 @@ pub struct Replica {
     checkpoints: Checkpoints,
     exports: Exports,
     scrub: Scrub,
+    /// `None` until the applied state has a prefix that needs a verification.
+    prefix: Option<PrefixVerification>,
     disk_monitor: DiskMonitor,
     jobs: JobQueues,
     key_builds: KeyBuilds,
@@ -194,6 +197,7 @@ impl Replica {
             pending_lookup_count: 0,
             stalls: StallMonitor::new(now.monotonic, config.timing.get_commit_timeout()),
             scrub: Scrub::new(now.monotonic, now.entropy, summary.archive_len),
+            prefix: None,
             disk_monitor: DiskMonitor::new(config.min_free_bytes),
             jobs: JobQueues::default(),
             checkpoints: Checkpoints::new(
@@ -352,6 +356,7 @@ impl Replica {
         self.drop_blocked_entries(actions);
         self.poll_catch_up(actions);
         self.poll_scrub(actions);
+        self.poll_prefix(actions);
         self.replace_stranded_head();
         self.log_incarnations();
         self.check_group();

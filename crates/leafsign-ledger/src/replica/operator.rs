@@ -88,6 +88,7 @@ impl Replica {
                 return self.describe_status(StatusRecipient::Operator(caller), actions);
             }
             OperatorRequest::GetLinks => false,
+            OperatorRequest::AcceptArchive => return self.accept_prefix(caller, actions),
             OperatorRequest::GetReceipt
             | OperatorRequest::PlanRestoreWithReceipt
             | OperatorRequest::PrepareRestoreWithReceipt

@@ -73,6 +73,9 @@ impl Replica {
             PeerMessage::CheckTree(tree_id) => {
                 _ = self.start_read(Read::CheckTree(tree_id), actions)
             }
+            PeerMessage::PrefixRequest { sequence, request } => {
+                self.answer_prefix_request(from, sequence, request, actions)
+            }
             PeerMessage::CopyReply(frame) => self.handle_copy_reply(frame, actions),
         }
     }
@@ -89,6 +92,8 @@ impl Replica {
             report.incarnation.0 = Some(self.create_incarnation_report(slot));
             report.health.0 = Some(health);
             report.revocations.0 = self.list_reported_revocations();
+            report.details.0.is_prefix_unverified = self.is_prefix_unverified();
+            report.details.0.prefix_report = self.prefix.as_ref().and_then(|it| it.get_report());
             let message = PeerMessage::Status(Box::new(report));
             self.send_to_peer(slot, Priority::Control, message, actions);
         }

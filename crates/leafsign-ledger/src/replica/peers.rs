@@ -185,6 +185,7 @@ impl Peers {
                     incarnation,
                     health,
                     revocations,
+                    details: Appended::default(),
                 },
             )
         };
@@ -277,6 +278,14 @@ impl Peer {
 
     pub fn get_revocations(&self) -> &[leafsign_protocol::operator::RevokedCertificates] {
         &self.report.revocations.0
+    }
+
+    pub fn is_prefix_unverified(&self) -> bool {
+        self.report.details.0.is_prefix_unverified
+    }
+
+    pub fn find_prefix_report(&self) -> Option<super::maintenance::PrefixReport> {
+        self.report.details.0.prefix_report
     }
 
     pub fn find_health(&self) -> Option<HealthReport> {

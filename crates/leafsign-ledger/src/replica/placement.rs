@@ -27,6 +27,8 @@ pub struct LeaderView {
     pub status: PeerStatus,
     pub health: HealthReport,
     pub stall_duration: Duration,
+    /// Whether it defers the requests of the keys in the archive's prefix.
+    pub is_prefix_unverified: bool,
     pub draining_since: Option<Duration>,
     pub replica_count: u8,
 }
@@ -37,6 +39,8 @@ enum HandoverCause {
     Stall,
     /// The leader slows every commit down, or runs out of reserved leaves.
     UnusableStores,
+    /// The leader cannot look up the requests of the keys in its prefix.
+    UnverifiedPrefix,
     /// Only the leader assigns tree jobs, so every key runs out of built leaves.
     NoTreeBuilder,
     Latency,
@@ -88,7 +92,7 @@ impl HandoverCause {
     /// The shortest delay lets the peers report that they have the same fault.
     fn get_delay(self) -> Duration {
         match self {
-            Self::Stall | Self::UnusableStores => DRAIN_NOTICE,
+            Self::Stall | Self::UnusableStores | Self::UnverifiedPrefix => DRAIN_NOTICE,
             Self::NoTreeBuilder => SIGNER_HANDOVER_DELAY,
             Self::Latency => HANDOVER_DELAY,
         }
@@ -117,6 +121,11 @@ fn find_handover_cause(own: &LeaderView, peer: &Peer) -> Option<HandoverCause> {
     }
     if !status.is_ready {
         return None;
+    }
+    match (own.is_prefix_unverified, peer.is_prefix_unverified()) {
+        (true, false) => return Some(HandoverCause::UnverifiedPrefix),
+        (false, true) => return None,
+        _ => {}
     }
     match (own.health.has_tree_builder, peer.find_health().map(|it| it.has_tree_builder)) {
         (false, Some(true)) => return Some(HandoverCause::NoTreeBuilder),

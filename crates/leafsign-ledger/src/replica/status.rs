@@ -73,6 +73,7 @@ impl Replica {
             ledger_time_ms: Appended(Some(self.summary.call_time_ms)),
             unindexed_archive_offset: Appended(self.scrub.get_unindexed_offset()),
             unretired_stores: Appended(unretired_stores),
+            archive_verification: Appended(self.describe_prefix_verification()),
         }
     }
 
@@ -299,6 +300,7 @@ impl Replica {
             && self.raft.is_confirmed()
             && self.eligibility.is_eligible()
             && self.draining_since.is_none()
+            && !self.yields_to_verified_peer()
             && self
                 .peers
                 .find_leader(self.now.monotonic)

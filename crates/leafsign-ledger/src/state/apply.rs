@@ -59,7 +59,7 @@ impl LedgerState {
     ) -> Result<(), StorageError> {
         let position = entry.mark.position;
         let history_hash = entry.mark.hash.first_chunk().copied();
-        let is_anchored = self.header.has_version_4();
+        let is_anchored = self.has_anchors();
         records.set_history_hash(history_hash.filter(|_| is_anchored));
         self.history.append_mark(entry.mark, records)?;
         self.header.clock.index = position.index;
@@ -79,7 +79,7 @@ impl LedgerState {
             }
             self.apply_decision(decision, records, effects)?;
         }
-        if !is_anchored && self.header.has_version_4() {
+        if !is_anchored && self.has_anchors() {
             self.unanchored_archive_len = records.get_archive_len();
         }
         Ok(())
@@ -307,6 +307,7 @@ impl LedgerState {
                 }
                 self.header.cluster_version = self.header.cluster_version.max(cluster_version);
             }
+            Decision::AnchorPrefix(anchoring) => self.anchor_prefix(anchoring, records)?,
             Decision::Checkpoint => effects.needs_checkpoint = true,
             Decision::CheckDigest(_) => {}
             Decision::CheckCounters(checksum) => {

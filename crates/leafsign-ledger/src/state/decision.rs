@@ -166,6 +166,8 @@ pub enum Decision {
     CoverSeals(Box<RecordedSeals>),
     /// Gives a key of this entry its sectors, or places or accepts those of an older key.
     SetSectors(Vec<(KeyIndex, SectorState)>),
+    /// Sets [`super::LedgerState::prefix_anchor`]. Since cluster version 5.
+    AnchorPrefix(super::PrefixAnchoring),
 }
 
 /// What the copies of one change have in common.
@@ -463,6 +465,7 @@ impl Decision {
             | Self::Checkpoint
             | Self::CheckDigest(_)
             | Self::CheckCounters(_) => 0,
+            Self::AnchorPrefix(_) => 5,
             Self::PlaceStores(_) | Self::SetCoveredPosition(_) | Self::ArchiveTrees { .. } => 3,
             Self::RecordEpoch(_)
             | Self::RecordOutcome { .. }

@@ -19,6 +19,7 @@ mod leaves;
 pub mod limits;
 mod operations;
 mod operator_login;
+mod prefix;
 mod ranges;
 mod rate;
 mod records;
@@ -58,6 +59,9 @@ pub use self::history::History;
 pub use self::key::{Key, KeyIdentity, Tree};
 pub use self::leaves::Leaves;
 pub use self::operations::Operations;
+#[cfg(feature = "simulation")]
+pub use self::prefix::DELAYS_ANCHORS;
+pub use self::prefix::{PrefixAnchor, PrefixAnchoring};
 pub use self::ranges::{RangeQueue, RangeSet};
 pub use self::rate::{MICROS_PER_SECOND, TeamRates, TokenBucket};
 pub use self::records::{BlobKind, Records};
@@ -128,6 +132,8 @@ pub struct LedgerState {
     pub audit_head: AuditHead,
     /// The end of the archive's records from before cluster version 4, which have no anchors.
     pub unanchored_archive_len: u64,
+    /// Identifies those records, once they are verified.
+    pub prefix_anchor: Option<PrefixAnchor>,
 
     // The stores, and what restores have left.
     pub stores: StoreState,

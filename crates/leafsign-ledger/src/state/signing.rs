@@ -31,6 +31,8 @@ pub enum Lookup {
     },
     /// A damaged record may hide the binding. [`LedgerState::look_up`] fails instead.
     Damaged,
+    /// The key has records in a prefix that this replica has not verified yet.
+    Unverified,
 }
 
 impl LedgerState {
@@ -170,6 +172,9 @@ impl LedgerState {
             }
             Verdict::Defer { awaits_tree } => {
                 self.get_key_mut(item.key_index)?.tree_wait_count += u64::from(awaits_tree);
+                return Ok(Err(Refusal::TreeNotReady));
+            }
+            Verdict::Replay if self.is_lookup_unverified(item.key_index, records) => {
                 return Ok(Err(Refusal::TreeNotReady));
             }
             Verdict::Replay => match self.look_up(item, records) {

@@ -29,12 +29,17 @@ pub enum TreeLocation {
 impl TreeLocation {
     /// Returns `None` if the block has no certified tree of that index.
     pub fn read_tree(&self, archive: &ArchiveReader) -> Result<Option<Tree>, StorageError> {
-        let (offset, tree_index, last_tree_index) = match *self {
+        let tree_index = match *self {
             Self::State(ref tree) => return Ok(Some(tree.clone())),
-            Self::Block { offset, tree_index, last_tree_index } => {
-                (offset, tree_index, last_tree_index)
-            }
+            Self::Block { tree_index, .. } => tree_index,
         };
+        let tree = self.read_trees(archive)?.into_iter().find(|(index, _)| *index == tree_index);
+        Ok(tree.map(|(_, tree)| tree).filter(|tree| tree.certificate_offset.is_some()))
+    }
+
+    /// Returns every tree of the block with its index, and none for a tree of the state.
+    pub fn read_trees(&self, archive: &ArchiveReader) -> Result<Vec<(u32, Tree)>, StorageError> {
+        let Self::Block { offset, last_tree_index, .. } = *self else { return Ok(Vec::new()) };
         // Before the read, so that a concurrent repair cannot pass outdated bytes.
         archive.verify_placement(offset)?;
         let bytes = archive.read_blob_of_kind(offset, BlobKind::Trees as u8)?;
@@ -42,8 +47,7 @@ impl TreeLocation {
         if trees.last().is_none_or(|(index, _)| *index != last_tree_index) {
             return Err(archive.report_misplaced(offset));
         }
-        let tree = trees.into_iter().find(|(index, _)| *index == tree_index).map(|(_, tree)| tree);
-        Ok(tree.filter(|tree| tree.certificate_offset.is_some()))
+        Ok(trees)
     }
 
     /// Call it if the tree's records are not at its offsets. A block without an anchor may be another

@@ -66,6 +66,7 @@ pub enum Read {
     Archive { caller: Caller, checkpoint: Mark, range: Range<u64> },
     Status { recipient: StatusRecipient, status: Box<ReplicaStatus> },
     SaveTailIndex,
+    Prefix { generation: u64, task: Box<super::PrefixTask> },
 }
 
 #[derive(Debug)]
@@ -168,7 +169,7 @@ impl Applier {
             sessions: self.state.sessions.clone(),
             placement: self.state.stores.placement.clone(),
             store_commands: self.state.stores.commands.clone(),
-            unanchored_archive_len: self.state.unanchored_archive_len,
+            prefix: self.summarize_prefix(),
             revocations: self.state.revocations.clone(),
             rates: self.rates.clone(),
         }
@@ -374,6 +375,9 @@ impl Applier {
         let records = Records::Archive(&mut self.archive);
         let lookups = items.map(|item| match item.verdict {
             Verdict::Refuse(_) => Ok(Lookup::Unbound),
+            _ if self.state.is_lookup_unverified(item.key_index, &records) => {
+                Ok(Lookup::Unverified)
+            }
             _ => match self.state.look_up(item, &records) {
                 Err(StorageError::DamagedRecord { .. }) => Ok(Lookup::Damaged),
                 result => result,
@@ -398,6 +402,7 @@ impl Applier {
             Read::Archive { caller, checkpoint, range } => {
                 Some(self.read_archive(caller, &checkpoint, range)?)
             }
+            Read::Prefix { generation, task } => Some(self.start_prefix_task(generation, *task)?),
             Read::SaveTailIndex => self.save_tail_index(),
             Read::Status { recipient, status } => Some(self.describe_replica(recipient, status)),
         })
@@ -417,6 +422,7 @@ impl Read {
             Self::CheckLeaf { .. } | Self::Certify(_) => JobQueueKind::Hash,
             Self::Export { .. } | Self::Archive { .. } => JobQueueKind::Export,
             Self::Status { .. } => JobQueueKind::Describe,
+            Self::Prefix { .. } => JobQueueKind::Build,
             Self::SaveTailIndex => JobQueueKind::Checkpoint,
         }
     }

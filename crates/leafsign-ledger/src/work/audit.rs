@@ -33,6 +33,10 @@ impl Snapshot {
             Ok(checked) => checked,
             Err(refusal) => return Ok(Err(refusal)),
         };
+        if self.state.get_verifiable_prefix_len() > 0 && !archive.is_prefix_verified() {
+            let detail = "its records without anchors are not verified yet".into();
+            return Err(StorageError::Corrupt { file: "the archive".into(), detail });
+        }
         let head = (team_id == ADMIN_TEAM_ID).then_some(self.state.audit_head);
         let mut page = AuditPage { records: Vec::new(), next_cursor: None, head };
         let limit = query

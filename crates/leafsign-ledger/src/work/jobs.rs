@@ -31,7 +31,7 @@ pub enum JobQueueKind {
     Search,
     /// Reads for catch-up and backups.
     Export,
-    /// The trees of new keys.
+    /// The trees of new keys, and the verification of the archive's prefix.
     Build,
     /// Verifying and repairing the archive.
     Scrub,
@@ -167,6 +167,12 @@ pub enum JobOutput {
     /// A read met damage in the archive. The signer repeats it, once `waiter` is declined.
     ReadFailed {
         waiter: Option<Waiter>,
+    },
+    /// `installed` is what the archive has after the step.
+    PrefixStep {
+        generation: u64,
+        result: Box<super::PrefixResult>,
+        installed: Option<crate::storage::InstalledHashes>,
     },
 }
 

@@ -15,6 +15,7 @@ mod computed_summaries;
 mod describe;
 mod jobs;
 mod log_writer;
+mod prefix;
 mod scrub;
 mod slice_reader;
 mod snapshot;
@@ -31,6 +32,7 @@ pub use self::jobs::{
     Caller, Job, JobContext, JobOutput, JobQueueKind, Metrics, StatusRecipient, Waiter,
 };
 pub use self::log_writer::{LogTask, LogWriter};
+pub use self::prefix::{PrefixCheck, PrefixResult, PrefixSummary, PrefixTask};
 pub use self::snapshot::{AppliedSummary, Snapshot};
 use crate::ReplicaError;
 use crate::state::{Effects, Lookup, SignBatch};

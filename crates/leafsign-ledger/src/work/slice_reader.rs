@@ -60,7 +60,8 @@ impl SliceReader<'_> {
         Ok(leaf_hashes)
     }
 
-    fn read_root_record(&self, slice_index: u32) -> Result<Vec<u8>, StorageError> {
+    /// Like [`Self::read_roots`], but only from their record.
+    pub fn read_root_record(&self, slice_index: u32) -> Result<Vec<u8>, StorageError> {
         let (layout, offset) = (self.get_layout(), self.slice_offsets[slice_index as usize]);
         let roots = self.archive.read_blob(offset)?;
         let mut pairs = layout.locate_subtrees(slice_index).zip(roots.chunks(self.get_node_len()));

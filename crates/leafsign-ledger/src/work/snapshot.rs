@@ -28,7 +28,8 @@ pub struct AppliedSummary {
     pub sessions: Arc<Sessions>,
     pub placement: Option<Arc<StorePlacement>>,
     pub store_commands: Arc<crate::reservations::StoreCommandState>,
-    pub unanchored_archive_len: u64,
+    /// `None` if the archive has no key from before cluster version 4.
+    pub prefix: Option<super::PrefixSummary>,
     pub revocations: crate::state::LoggedRevocations,
     pub rates: KeyRates,
 }

@@ -105,6 +105,10 @@ impl Segments {
         *self.installed_hashes.write() = installed;
     }
 
+    pub fn is_index_verified(&self) -> bool {
+        self.installed_hashes.read().as_ref().is_some_and(|installed| installed.is_index_verified)
+    }
+
     /// Returns the length of the prefix that the installed hashes cover.
     pub fn get_hashed_len(&self) -> u64 {
         let installed = self.installed_hashes.read();

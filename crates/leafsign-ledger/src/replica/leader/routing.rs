@@ -194,6 +194,17 @@ impl Leader {
                 self.lost_trees.record_report(entry, tree_id, origin.slot, replica_count);
                 entry.answer(origin, Answer::Operator(Ok(())));
             }
+            Request::AnchorPrefix(anchoring) => {
+                let is_logged = entry.get_state().prefix_anchor == Some(anchoring.get_anchor());
+                let can_anchor = entry.get_state().can_anchor_prefix(&anchoring);
+                if can_anchor {
+                    entry.decide(Decision::AnchorPrefix(anchoring));
+                }
+                let cause =
+                    "the archive's verification has advanced; check `leafsign cluster status`";
+                let result = (is_logged || can_anchor).then_some(()).ok_or(cause.into());
+                entry.answer(origin, Answer::Operator(result));
+            }
             Request::RecordBackup { index, wall_time_ms } => {
                 entry.decide(Decision::RecordBackup { index, wall_time_ms });
                 entry.answer(origin, Answer::Operator(Ok(())));

@@ -56,7 +56,7 @@ impl Harness {
             placement: None,
             revocations: Default::default(),
             store_commands: Default::default(),
-            unanchored_archive_len: 0,
+            prefix: None,
         };
         let now = Now { wall_time_ms: applied.wall_time_ms, ..Now::default() };
         let leader =

@@ -175,6 +175,11 @@ fn create_log() -> Vec<Entry> {
         Decision::RemoveTokens { token_hashes: vec![token_hash] },
         Decision::RaiseVersion { cluster_version: CLUSTER_VERSION },
         Decision::PlaceStores(Box::default()),
+        Decision::AnchorPrefix(PrefixAnchoring {
+            replaced: None,
+            digest: [6; 32],
+            accepted_failure: Some("it differs".into()),
+        }),
         create_change(AdminEvent::RevokeCertificates(
             leafsign_protocol::operator::RevokedCertificates {
                 authority: "0a".into(),

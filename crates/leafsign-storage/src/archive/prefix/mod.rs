@@ -50,7 +50,7 @@ struct HashesFile {
 impl Archive {
     /// Returns whether lookups and searches in the prefix are exact.
     pub fn is_prefix_verified(&self) -> bool {
-        self.reader.get_installed_hashes().is_some_and(|installed| installed.is_index_verified)
+        self.reader.is_prefix_verified()
     }
 
     /// Compares every later read of the prefix with `hashes`. It writes no file.
@@ -72,6 +72,11 @@ impl Archive {
 }
 
 impl ArchiveReader {
+    /// See [`Archive::is_prefix_verified`].
+    pub fn is_prefix_verified(&self) -> bool {
+        self.catalog.segments.is_index_verified()
+    }
+
     pub fn get_installed_hashes(&self) -> Option<InstalledHashes> {
         self.catalog.segments.get_installed_hashes()
     }

@@ -1,5 +1,6 @@
 //! `leafsign cluster`: set up, inspect, back up and repair a cluster.
 
+mod accept_archive;
 mod admin_token;
 mod backup;
 mod backup_location;
@@ -37,6 +38,8 @@ enum Command {
     Backup(backup::Args),
     /// Check a backup's records and keys, offline; this is the restore drill
     VerifyBackup(verify_backup::Args),
+    /// Accept old records that have failed their verification, if no replica or backup has intact ones
+    AcceptArchive(accept_archive::Args),
     /// Fill a stopped replica's empty data directory from a backup
     Restore(restore::Args),
     /// Revoke a lost machine's certificates, and write the files for its successor
@@ -64,6 +67,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
             Command::VerifyBackup(args) => {
                 tokio::task::block_in_place(|| verify_backup::run(args, options))
             }
+            Command::AcceptArchive(args) => accept_archive::run(args, options).await,
             Command::Restore(args) => restore::run(args, options).await,
             Command::Replace(args) => init::run_replace(args, options).await,
             Command::Receipt(args) => receipt::run(args, options).await,

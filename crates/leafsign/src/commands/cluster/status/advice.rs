@@ -8,6 +8,7 @@ use leafsign_protocol::operator::{
 use leafsign_protocol::signer::Readiness;
 use leafsign_protocol::{LogPosition, Slot};
 
+use super::archive::describe_unverified_archive;
 use super::{ReplicaRow, State};
 
 pub fn assess_cluster(
@@ -60,7 +61,7 @@ fn assess_quorum(
     let (fault, stall) =
         (describe_store_fault(stores).or(describe_head_fault(statuses)), describe_stall(statuses));
     if statuses.iter().any(|status| status.readiness == Readiness::Ready) {
-        if let Some(advice) = fault.or(stall) {
+        if let Some(advice) = fault.or(stall).or(describe_unverified_archive(statuses)) {
             return (State::Degraded, Some(advice));
         }
         if !idle.is_empty() {

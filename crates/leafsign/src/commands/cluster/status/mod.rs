@@ -1,6 +1,7 @@
 //! `leafsign cluster status`.
 
 mod advice;
+mod archive;
 mod text;
 mod warnings;
 
@@ -255,6 +256,7 @@ pub(super) mod tests {
             acknowledged: Default::default(),
             ledger_time_ms: Default::default(),
             unindexed_archive_offset: Default::default(),
+            archive_verification: Default::default(),
             unretired_stores: Default::default(),
         };
         edit(&mut status);

@@ -33,6 +33,7 @@ pub fn list_warnings(
             suspect_keys.join(", ")
         ));
     }
+    warnings.extend(super::archive::describe_unanchored_archive(statuses));
     for status in statuses {
         let slot = status.id.slot;
         if let Some(offset) = status.damaged_archive_offset {

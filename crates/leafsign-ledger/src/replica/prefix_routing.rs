@@ -1,0 +1,152 @@
+//! Routes the events of the verification of the archive's unanchored prefix.
+
+use leafsign_protocol::operator::{ArchiveVerification, OperatorError, OperatorReply};
+use leafsign_protocol::{Address, Priority, Slot};
+
+use super::maintenance::{PrefixEvent, PrefixRequest, PrefixVerification, PrefixView};
+use super::messages::{PeerMessage, Request};
+use super::requests::Proposer;
+use super::{Action, Replica};
+use crate::state::PrefixAnchor;
+use crate::storage::InstalledHashes;
+use crate::timing::{NODE_TIMEOUT, OPERATOR_TIMEOUT};
+use crate::work::{ApplyTask, Caller, Job, JobQueueKind, PrefixResult, Read, Task};
+
+impl Replica {
+    pub(super) fn poll_prefix(&mut self, actions: &mut Vec<Action>) {
+        let (now, is_replicating) = (self.now.monotonic, self.is_replicating());
+        let Some(summary) = self.summary.prefix.as_ref().filter(|_| is_replicating) else { return };
+        let view = PrefixView {
+            anchor: summary.anchor,
+            can_agree: self.summary.header.has_version_5(),
+            peers: (self.peers.list_answering(now))
+                .map(|peer| (peer.get_slot(), peer.find_prefix_report()))
+                .collect(),
+            replica_count: self.config.replica_count,
+        };
+        let entropy = self.now.entropy;
+        let prefix =
+            self.prefix.get_or_insert_with(|| PrefixVerification::new(now, entropy, summary));
+        for event in prefix.poll(now, &view) {
+            match event {
+                PrefixEvent::Run(task) => {
+                    // One step runs at a time, so it needs no free slot of the queue.
+                    self.jobs.add_job(JobQueueKind::Build);
+                    let read =
+                        Read::Prefix { generation: self.summary.generation, task: task.into() };
+                    actions.push(Action::Run(Task::Apply(ApplyTask::Read(read))));
+                }
+                PrefixEvent::Request { peer, sequence, request } => {
+                    let message = PeerMessage::PrefixRequest { sequence, request };
+                    self.send_to_peer(peer, Priority::Log, message, actions)
+                }
+                PrefixEvent::Propose(anchoring) if self.is_committing() => self.propose(
+                    Proposer::Replica,
+                    Request::AnchorPrefix(anchoring),
+                    None,
+                    NODE_TIMEOUT,
+                ),
+                PrefixEvent::Propose(_) => {}
+            }
+        }
+    }
+
+    pub(super) fn handle_prefix_step(
+        &mut self,
+        generation: u64,
+        result: PrefixResult,
+        installed: Option<InstalledHashes>,
+        actions: &mut Vec<Action>,
+    ) {
+        let now = self.now.monotonic;
+        let Some(prefix) = self.prefix.as_mut().filter(|_| generation == self.summary.generation)
+        else {
+            return;
+        };
+        if matches!(
+            result,
+            PrefixResult::Blocked { .. } | PrefixResult::Checked { verdict: Err(_), .. }
+        ) {
+            self.scrub.suspect_damage(now);
+        }
+        prefix.handle_result(now, result, installed);
+        self.poll_prefix(actions);
+    }
+
+    pub(super) fn answer_prefix_request(
+        &mut self,
+        from: Slot,
+        sequence: u64,
+        request: PrefixRequest,
+        actions: &mut Vec<Action>,
+    ) {
+        let caller = Caller { address: Address::Replica(from), sequence };
+        let hashes = match (&self.prefix, request) {
+            (Some(prefix), PrefixRequest::Blocks { offset }) => {
+                let job =
+                    Job::read_blocks(self.summary.generation, caller, prefix.get_layout(), offset);
+                if self.start_job(job, actions) {
+                    return;
+                }
+                None
+            }
+            (Some(prefix), PrefixRequest::Hashes { digest, position }) => {
+                prefix.read_hashes(&digest, position)
+            }
+            (None, _) => None,
+        };
+        let result = hashes.ok_or_else(|| self.create_unavailable("lacks this part of the prefix"));
+        self.answer_caller(caller, result.map(OperatorReply::Chunk), actions);
+    }
+
+    /// Returns whether the scrub asks for the blocks at `offset`, instead of the records.
+    pub(super) fn repairs_blocks(&self, offset: u64) -> bool {
+        self.summary.header.has_version_5()
+            && self.prefix.as_ref().is_some_and(|prefix| prefix.has_block_hash(offset))
+    }
+
+    pub(super) fn accept_prefix(&mut self, caller: Caller, actions: &mut Vec<Action>) {
+        let acceptance =
+            self.prefix.as_ref().and_then(|it| it.create_acceptance(self.get_prefix_anchor()));
+        let error = match acceptance {
+            Some(anchoring) if self.is_committing() => {
+                let request = Request::AnchorPrefix(anchoring);
+                return self.propose(Proposer::Operator(caller), request, None, OPERATOR_TIMEOUT);
+            }
+            Some(_) => self.create_unavailable("is not ready for this request"),
+            None => OperatorError::Refused(format!(
+                "the verification of the archive on {} needs no acceptance",
+                self.config.slot
+            )),
+        };
+        self.answer_caller(caller, Err(error), actions);
+    }
+
+    /// Returns whether this replica defers the requests of the keys in the prefix.
+    pub(super) fn is_prefix_unverified(&self) -> bool {
+        self.summary.prefix.is_some()
+            && !self.prefix.as_ref().is_some_and(|it| it.is_copy_verified())
+    }
+
+    /// Returns whether a ready peer can answer the requests that this replica would defer. Signers and
+    /// the leadership then move there. If every replica defers them, each serves the other keys.
+    pub(super) fn yields_to_verified_peer(&self) -> bool {
+        self.is_prefix_unverified()
+            && (self.peers.list_answering(self.now.monotonic))
+                .any(|peer| peer.get_status().is_ready && !peer.is_prefix_unverified())
+    }
+
+    pub(super) fn describe_prefix_verification(&self) -> Option<ArchiveVerification> {
+        let summary = self.summary.prefix.as_ref()?;
+        match &self.prefix {
+            Some(prefix) => prefix.get_status(summary.anchor),
+            None => {
+                PrefixVerification::new(self.now.monotonic, 0, summary).get_status(summary.anchor)
+            }
+        }
+    }
+
+    fn get_prefix_anchor(&self) -> Option<PrefixAnchor> {
+        self.summary.prefix.as_ref()?.anchor
+    }
+}

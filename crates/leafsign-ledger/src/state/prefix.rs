@@ -1,0 +1,95 @@
+//! What the state knows of the archive's unanchored prefix: its length, and one digest of the hashes
+//! of all its blocks (journal/archive-verification.md).
+
+use serde::{Deserialize, Serialize};
+
+use super::check::{ApplyError, CheckFailure, ensure};
+use super::records::Records;
+use super::{Key, KeyIndex, LedgerState};
+
+#[cfg(feature = "simulation")]
+thread_local! {
+    /// Makes the states of this thread append without anchors until cluster version 5. No replica runs
+    /// below version 4, so a simulation has no other way to fill a prefix.
+    pub static DELAYS_ANCHORS: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
+/// Identifies the bytes that every replica must have in the prefix.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct PrefixAnchor {
+    /// The `BlockHashes::get_digest` of the prefix.
+    pub digest: [u8; 32],
+    /// Whether an operator has accepted that records may be missing from it.
+    pub is_accepted: bool,
+}
+
+/// A compare-and-swap of the anchor, so that a late copy has no effect.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct PrefixAnchoring {
+    pub replaced: Option<PrefixAnchor>,
+    pub digest: [u8; 32],
+    /// Why the prefix is not proven, if an operator accepts it.
+    pub accepted_failure: Option<String>,
+}
+
+impl PrefixAnchoring {
+    pub fn get_anchor(&self) -> PrefixAnchor {
+        PrefixAnchor { digest: self.digest, is_accepted: self.accepted_failure.is_some() }
+    }
+}
+
+impl LedgerState {
+    /// Returns whether the next entry's records get anchors.
+    pub(super) fn has_anchors(&self) -> bool {
+        #[cfg(feature = "simulation")]
+        if DELAYS_ANCHORS.get() {
+            return self.header.has_version_5();
+        }
+        self.header.has_version_4()
+    }
+
+    /// Returns the length of the prefix that needs a verification, or 0. A prefix that ends before the
+    /// first key, as in each cluster that started at version 4, has no binding and no tree.
+    pub fn get_verifiable_prefix_len(&self) -> u64 {
+        match self.keys.get(0) {
+            Some(key) if self.is_key_in_prefix(key) => self.unanchored_archive_len,
+            _ => 0,
+        }
+    }
+
+    /// Returns whether the key was created before cluster version 4. No other key has a record there.
+    pub fn is_key_in_prefix(&self, key: &Key) -> bool {
+        key.identity.top_summary_offset < self.unanchored_archive_len
+    }
+
+    /// Returns whether a lookup for this key could miss a binding, or find another history's.
+    pub fn is_lookup_unverified(&self, key_index: KeyIndex, records: &Records<'_>) -> bool {
+        matches!(records, Records::Archive(archive)
+            if self.keys.get(key_index.0 as usize).is_some_and(|key| self.is_key_in_prefix(key))
+                && !archive.is_prefix_verified())
+            && !leafsign_protocol::is_mutant!(TrustsUnverifiedPrefix)
+    }
+
+    /// Only an operator replaces an anchor.
+    pub fn can_anchor_prefix(&self, anchoring: &PrefixAnchoring) -> bool {
+        anchoring.replaced == self.prefix_anchor
+            && anchoring.replaced != Some(anchoring.get_anchor())
+            && (anchoring.replaced.is_none() || anchoring.accepted_failure.is_some())
+    }
+
+    pub(super) fn anchor_prefix(
+        &mut self,
+        anchoring: PrefixAnchoring,
+        records: &mut Records<'_>,
+    ) -> Result<(), ApplyError> {
+        ensure(self.can_anchor_prefix(&anchoring), CheckFailure::DuplicateSubject)?;
+        self.prefix_anchor = Some(anchoring.get_anchor());
+        if let Some(failure) = anchoring.accepted_failure {
+            let prefix_len = self.unanchored_archive_len;
+            let action =
+                format!("accept the archive's first {prefix_len} bytes, although {failure}");
+            self.record_action("operator".into(), action, records)?;
+        }
+        Ok(())
+    }
+}
