@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use leafsign_client::{Client, ClientConfig};
-use leafsign_process::resolver::hedge_request;
 use leafsign_protocol::http::NewToken;
 use leafsign_protocol::login::DEFAULT_AUDIENCE;
+use leafsign_resolver::hedge_request;
 use leafsign_trust::{Verification, create_config_builder, load_system_certificates};
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Response, Url};

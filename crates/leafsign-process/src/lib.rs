@@ -6,9 +6,9 @@
 pub mod config;
 pub mod listener;
 mod metrics;
-pub mod resolver;
 mod system;
 
+pub use leafsign_resolver as resolver;
 pub use listener::bind_listener;
 pub use metrics::serve_metrics;
 pub use system::{
