@@ -222,7 +222,9 @@ impl ClaimedStores {
                 (RecordState::Valid(stored), _) if stored.set_number == value.set_number => {
                     Some(Record::clone(stored))
                 }
-                (RecordState::Empty, _) if claim.creates_records => Some(Record::default()),
+                (RecordState::Empty, _) if claim.creates_records => {
+                    Some(extract_evidence(&content, value))
+                }
                 _ => {
                     addresses.push(None);
                     continue;
@@ -336,6 +338,20 @@ impl ClaimState {
             is_failing: objects.find_error(address).is_some(),
         }
     }
+}
+
+/// Returns what the claim `value` keeps of an earlier set's record. Another recovery with the same
+/// generation can have started, and have raised ceilings, since this one read the stores.
+fn extract_evidence(content: &Content, value: &Record) -> Record {
+    let stored = match content {
+        Content::Record(stored) if stored.origin == value.origin => stored,
+        _ => return Record::default(),
+    };
+    let (mut keys, generation) = (stored.keys.clone(), value.owner.get_generation());
+    for key in &mut keys {
+        key.sectors.take_if(|recorded| recorded.epoch.get_generation() < generation);
+    }
+    Record { keys, lost_mark: stored.find_lost_mark(value.lost_epoch), ..Record::default() }
 }
 
 fn is_claimed(content: &Content, claim: &Claim) -> bool {

@@ -22,15 +22,13 @@ pub fn find_lost_mark(input: PlanInput<'_>) -> Option<Mark> {
 /// frozen every suspect key.
 pub fn create_missing_seal(input: PlanInput<'_>) -> Option<Decision> {
     let (kept, state) = (input.kept, &input.kept.state);
-    // The recovery that started a later generation has handled the earlier seals.
-    let is_relevant = |mark: &Mark| mark.epoch().get_generation() >= state.get_generation();
-    let seal = Seal::MissingMark(find_lost_mark(input).filter(is_relevant)?);
+    // An earlier recovery of this history has handled the marks up to its own.
+    let recorded_mark = find_recorded_mark(input).filter(|it| Some(*it) > state.recovery.lost_mark);
+    let seal = Seal::MissingMark(find_own_proof(input).max(recorded_mark)?);
     let mut suspect_keys = BTreeSet::from_iter(list_used_keys(state));
     suspect_keys.extend(kept.dropped_seal.iter().flat_map(|(_, key_indexes)| key_indexes));
     // Data from before the seal does not show which keys were used afterwards.
-    if !matches!(kept.get_seal(), Some(Seal::MissingMark(_)))
-        && find_recorded_mark(input).is_some_and(|mark| is_relevant(&mark))
-    {
+    if recorded_mark.is_some() && !matches!(kept.get_seal(), Some(Seal::MissingMark(_))) {
         suspect_keys.extend(state.list_keys().map(|(key_index, _)| key_index));
     }
     suspect_keys.retain(|key_index| {

@@ -121,7 +121,7 @@ impl StoresReport {
         let mut report = Self { store_count: set.get_store_count(), set_number, ..Self::default() };
         for content in contents {
             if let Content::Record(record) = content.1
-                && Some(record.origin) == origin
+                && origin.is_none_or(|origin| origin == record.origin)
             {
                 report.own_records.push(record.clone());
             }

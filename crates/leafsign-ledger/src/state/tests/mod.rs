@@ -5,3 +5,4 @@ mod golden_log;
 mod history;
 mod misplaced_blobs;
 mod recording;
+mod sectors;
