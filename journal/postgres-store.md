@@ -24,4 +24,17 @@ which is one reason for a dedicated server. Writes of a 100 KB record had a p99 
 `tokio-postgres` reads neither the environment nor the password file, and has no `verify-ca` or `verify-full`, so the crate adds those.
 Its `tcp_user_timeout` is in seconds where libpq's is in milliseconds, and it calls `keepalives_count` `keepalives_retries`.
 
-Not tested: a managed service, and a connection pooler. The statements are prepared, so a pooler must support that.
+## Connection poolers
+
+Release 0.4.0 prepared its three statements under names. PgBouncer in transaction mode accepts that, and then runs a statement in a session that lacks it, or that has another process's statement of that name.
+
+| option | cost | verdict |
+|---|---|---|
+| Name the pooler in the error | Nothing | The store stays unusable, and a lightly loaded pooler fails only now and then. |
+| Prepare, and fall back after an error | Nothing on a direct connection | Two paths, of which one is rarely run. The driver does not expose the process ID that would reveal a pooler in advance. |
+| **Unnamed statements** | The server plans each one: 0.066 ms | One path, still one round trip. |
+
+The cost is from `pgbench` on the update, over a Unix socket with `synchronous_commit` off, in three alternating runs of 5,000: 0.032 to 0.033 ms prepared, and 0.098 to 0.101 ms unnamed.
+A pooler also replaces the server behind an open connection, so a read now checks the durability too. Tested with PgBouncer 1.18.
+
+Not tested: a managed service.

@@ -8,6 +8,7 @@ pub mod loop_disk;
 pub mod mock_server;
 pub mod model;
 #[cfg(target_os = "linux")]
+pub mod pgbouncer;
 pub mod pinned_signer;
 pub mod postgres;
 pub mod s3;

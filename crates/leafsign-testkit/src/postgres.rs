@@ -168,14 +168,7 @@ impl PostgresServer {
     }
 
     fn create_server_command(&self, program: &str) -> Command {
-        let mut command = Command::new(program);
-        if is_system_root() {
-            command.uid(NOBODY_ID).gid(NOBODY_ID);
-        } else if geteuid().is_root() {
-            // scripts/test maps an ordinary user to root, for the tests with network namespaces.
-            command = Command::new("unshare");
-            command.args([&format!("--map-user={NOBODY_ID}"), program]);
-        }
+        let mut command = create_unprivileged_command(program);
         command.current_dir(self.directory.path()).arg("-D").arg(&self.data_directory);
         command
     }
@@ -207,6 +200,19 @@ impl Drop for PostgresServer {
     fn drop(&mut self) {
         self.kill();
     }
+}
+
+/// Returns a command that does not run as root, and may use the server's files.
+pub(crate) fn create_unprivileged_command(program: &str) -> Command {
+    let mut command = Command::new(program);
+    if is_system_root() {
+        command.uid(NOBODY_ID).gid(NOBODY_ID);
+    } else if geteuid().is_root() {
+        // scripts/test maps an ordinary user to root, for the tests with network namespaces.
+        command = Command::new("unshare");
+        command.args([&format!("--map-user={NOBODY_ID}"), program]);
+    }
+    command
 }
 
 /// Returns false for the root of a user namespace, which has only one user.

@@ -1,10 +1,12 @@
 //! The certificates that OpenSSL accepts and webpki does not. PostgreSQL's manual creates both kinds:
 //! those of X.509 version 1, and those that name their host only in the subject's common name.
 
+use std::net::IpAddr;
+
 use rustls::crypto::WebPkiSupportedAlgorithms;
-use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
+use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer};
 use rustls::{CertificateError, Error, SignatureScheme};
-use x509_parser::prelude::{FromDer, X509Certificate, X509Version};
+use x509_parser::prelude::{FromDer, GeneralName, X509Certificate, X509Version};
 
 pub(crate) fn parse_certificate<'a>(der: &'a CertificateDer<'_>) -> Option<X509Certificate<'a>> {
     X509Certificate::from_der(der).ok().map(|(_, certificate)| certificate)
@@ -14,30 +16,6 @@ pub(crate) fn parse_version_1<'a>(der: &'a CertificateDer<'_>) -> Option<X509Cer
     parse_certificate(der).filter(|certificate| {
         certificate.version() == X509Version::V1 && certificate.extensions().is_empty()
     })
-}
-
-/// One of `trusted_certificates` must have issued `certificate` directly, without name constraints.
-pub(crate) fn verify_issuer(
-    certificate: &X509Certificate<'_>,
-    trusted_certificates: &[CertificateDer<'_>],
-    now: UnixTime,
-    algorithms: &WebPkiSupportedAlgorithms,
-) -> Result<(), Error> {
-    let (validity, now_seconds) = (certificate.validity(), now.as_secs() as i64);
-    if now_seconds < validity.not_before.timestamp() {
-        return Err(CertificateError::NotValidYet.into());
-    }
-    if now_seconds > validity.not_after.timestamp() {
-        return Err(CertificateError::Expired.into());
-    }
-    let (message, signature) =
-        (certificate.tbs_certificate.as_ref(), &certificate.signature_value.data);
-    let is_trusted = trusted_certificates.iter().filter_map(parse_certificate).any(|issuer| {
-        issuer.subject().as_raw() == certificate.issuer().as_raw()
-            && !has_name_constraints(&issuer)
-            && is_signature_valid(&issuer, algorithms.all, message, signature)
-    });
-    if is_trusted { Ok(()) } else { Err(CertificateError::UnknownIssuer.into()) }
 }
 
 /// Verifies a handshake of TLS 1.2, in which a scheme can stand for several algorithms.
@@ -58,18 +36,49 @@ pub(crate) fn has_only_common_name(
     certificate: &X509Certificate<'_>,
     server_name: &ServerName<'_>,
 ) -> bool {
+    matches!(certificate.subject_alternative_name(), Ok(None))
+        && has_common_name(certificate, server_name)
+}
+
+/// Returns whether libpq accepts `certificate` for `server_name`. It compares an address with the DNS
+/// names too, and uses the common name unless an alternative name is of the same kind as `server_name`.
+pub(crate) fn has_libpq_name(
+    certificate: &X509Certificate<'_>,
+    server_name: &ServerName<'_>,
+) -> bool {
+    let Ok(extension) = certificate.subject_alternative_name() else { return false };
+    let mut names = extension.iter().flat_map(|extension| &extension.value.general_names);
+    let address = server_name.to_str().parse::<IpAddr>().ok();
+    let is_match = |name: &GeneralName<'_>| match (name, address) {
+        (GeneralName::DNSName(name), _) => is_name_match(name, server_name),
+        (GeneralName::IPAddress(bytes), Some(IpAddr::V4(address))) => **bytes == address.octets(),
+        (GeneralName::IPAddress(bytes), Some(IpAddr::V6(address))) => **bytes == address.octets(),
+        _ => false,
+    };
+    let is_same_kind = |name: &GeneralName<'_>| match address {
+        Some(_) => matches!(name, GeneralName::IPAddress(_)),
+        None => matches!(name, GeneralName::DNSName(_)),
+    };
+    names.clone().any(is_match)
+        || (!names.any(is_same_kind) && has_common_name(certificate, server_name))
+}
+
+fn has_common_name(certificate: &X509Certificate<'_>, server_name: &ServerName<'_>) -> bool {
+    let name = certificate.subject().iter_common_name().next();
+    name.is_some_and(|name| name.as_str().is_ok_and(|name| is_name_match(name, server_name)))
+}
+
+/// A wildcard stands for the first label of a host name.
+fn is_name_match(name: &str, server_name: &ServerName<'_>) -> bool {
     let host = server_name.to_str();
     let parent_domain =
         host.split_once('.').filter(|_| matches!(server_name, ServerName::DnsName(_)));
-    let is_match = |name: &str| match name.strip_prefix("*.") {
+    match name.strip_prefix("*.") {
         Some(domain) => {
             parent_domain.is_some_and(|(_, parent)| parent.eq_ignore_ascii_case(domain))
         }
         None => name.eq_ignore_ascii_case(&host),
-    };
-    let name = certificate.subject().iter_common_name().next();
-    matches!(certificate.subject_alternative_name(), Ok(None))
-        && name.is_some_and(|name| name.as_str().is_ok_and(is_match))
+    }
 }
 
 /// Returns whether a possible issuer of `certificate` or of its `intermediates` has name constraints,
@@ -96,11 +105,11 @@ pub(crate) fn is_name_constrained(
         })
 }
 
-fn has_name_constraints(certificate: &X509Certificate<'_>) -> bool {
+pub(crate) fn has_name_constraints(certificate: &X509Certificate<'_>) -> bool {
     !matches!(certificate.name_constraints(), Ok(None))
 }
 
-fn is_signature_valid(
+pub(crate) fn is_signature_valid(
     signer: &X509Certificate<'_>,
     algorithms: &[&dyn rustls::pki_types::SignatureVerificationAlgorithm],
     message: &[u8],

@@ -1,9 +1,11 @@
 //! Verification of TLS servers, with the results that curl and libpq give.
 //!
-//! rustls refuses a server certificate that is itself a CA certificate. OpenSSL accepts it if it is
-//! trusted, and `openssl req -x509` creates such certificates by default.
+//! rustls refuses a server certificate that is itself a CA certificate. OpenSSL accepts it, and
+//! `openssl req -x509` creates such certificates by default.
 
+mod chain;
 mod legacy;
+mod revocation;
 
 use std::io;
 use std::path::Path;
@@ -19,8 +21,10 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::{
     CertificateError, ClientConfig, ConfigBuilder, DigitallySignedStruct, RootCertStore,
-    SignatureScheme,
+    SignatureScheme, SupportedProtocolVersion,
 };
+
+pub use self::revocation::{RevocationLists, load_revocation_lists};
 
 pub type Certificates = Vec<CertificateDer<'static>>;
 
@@ -34,10 +38,20 @@ pub trait CertificateObserver: std::fmt::Debug + Send + Sync {
 pub enum Verification {
     /// The chain to a trusted certificate, and the host name.
     Full,
+    /// The same, by the wider rules for names of libpq's `sslmode=verify-full`.
+    Libpq,
     /// Only the chain, as with libpq's `sslmode=verify-ca`.
     Chain,
     /// Nothing, so the connection is encrypted but the server is not authenticated.
     None,
+}
+
+#[derive(Debug, Default)]
+pub struct Options {
+    pub on_verified: Option<Box<dyn CertificateObserver>>,
+    pub revocation_lists: RevocationLists,
+    /// Empty for rustls's defaults.
+    pub protocol_versions: Vec<&'static SupportedProtocolVersion>,
 }
 
 /// Returns the certificates of the PEM file at `path`, of which there is at least one.
@@ -74,21 +88,25 @@ pub fn create_config_builder(
     verification: Verification,
     provider: CryptoProvider,
 ) -> ConfigBuilder<ClientConfig, WantsClientCert> {
-    create_observed_builder(trusted_certificates, verification, provider, None)
+    create_builder_with(trusted_certificates, verification, provider, Options::default())
 }
 
-/// Like [`create_config_builder`], and calls `on_verified` with each certificate that it has verified.
-pub fn create_observed_builder(
+/// Like [`create_config_builder`], with `options`.
+pub fn create_builder_with(
     trusted_certificates: Certificates,
     verification: Verification,
     provider: CryptoProvider,
-    on_verified: Option<Box<dyn CertificateObserver>>,
+    options: Options,
 ) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+    let versions = match &options.protocol_versions[..] {
+        [] => rustls::DEFAULT_VERSIONS.to_vec(),
+        versions => versions.to_vec(),
+    };
     let verifier =
-        Verifier { on_verified, ..Verifier::new(trusted_certificates, verification, &provider) };
+        Verifier { options, ..Verifier::new(trusted_certificates, verification, &provider) };
     ClientConfig::builder_with_provider(provider.into())
-        .with_safe_default_protocol_versions()
-        .expect("the provider supports the default protocol versions")
+        .with_protocol_versions(&versions)
+        .expect("the provider supports every protocol version")
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(verifier))
 }
@@ -105,7 +123,7 @@ struct Verifier {
     trusted_certificates: Certificates,
     verification: Verification,
     algorithms: WebPkiSupportedAlgorithms,
-    on_verified: Option<Box<dyn CertificateObserver>>,
+    options: Options,
 }
 
 impl Verifier {
@@ -116,7 +134,7 @@ impl Verifier {
     ) -> Self {
         let roots = create_root_store(&trusted_certificates);
         let algorithms = provider.signature_verification_algorithms;
-        Self { roots, trusted_certificates, verification, algorithms, on_verified: None }
+        Self { roots, trusted_certificates, verification, algorithms, options: Options::default() }
     }
 
     fn verify_chain(
@@ -125,29 +143,25 @@ impl Verifier {
         intermediates: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<(), rustls::Error> {
-        if let Some(parsed) = legacy::parse_version_1(certificate) {
-            return legacy::verify_issuer(
+        let (trusted, algorithms) = (&self.trusted_certificates, self.algorithms.all);
+        let result = ParsedCertificate::try_from(certificate).and_then(|parsed| {
+            verify_server_cert_signed_by_trust_anchor(
                 &parsed,
-                &self.trusted_certificates,
+                &self.roots,
+                intermediates,
                 now,
-                &self.algorithms,
-            );
-        }
-        let parsed = ParsedCertificate::try_from(certificate)?;
-        let (roots, algorithms) = (&self.roots, self.algorithms.all);
-        match verify_server_cert_signed_by_trust_anchor(
-            &parsed,
-            roots,
-            intermediates,
-            now,
-            algorithms,
-        ) {
-            // webpki checks the validity period before this error can occur.
-            Err(rustls::Error::InvalidCertificate(CertificateError::Other(error)))
-                if error.0.downcast_ref() == Some(&webpki::Error::CaUsedAsEndEntity) =>
-            {
-                let is_trusted = self.trusted_certificates.contains(certificate);
-                is_trusted.then_some(()).ok_or(CertificateError::UnknownIssuer.into())
+                algorithms,
+            )
+        });
+        let is_ca = |parsed: x509_parser::certificate::X509Certificate<'_>| parsed.is_ca();
+        let is_refused_form = || {
+            legacy::parse_version_1(certificate).is_some()
+                || legacy::parse_certificate(certificate).is_some_and(is_ca)
+                || trusted.contains(certificate)
+        };
+        match result {
+            Err(_) if is_refused_form() => {
+                chain::verify_chain(certificate, intermediates, trusted, now, algorithms)
             }
             result => result,
         }
@@ -160,7 +174,10 @@ impl Verifier {
         server_name: &ServerName<'_>,
     ) -> Result<(), rustls::Error> {
         if let Some(parsed) = legacy::parse_certificate(certificate)
-            && legacy::has_only_common_name(&parsed, server_name)
+            && match self.verification {
+                Verification::Libpq => legacy::has_libpq_name(&parsed, server_name),
+                _ => legacy::has_only_common_name(&parsed, server_name),
+            }
             && !legacy::is_name_constrained(&parsed, intermediates, &self.trusted_certificates)
         {
             return Ok(());
@@ -185,10 +202,12 @@ impl ServerCertVerifier for Verifier {
             return Ok(ServerCertVerified::assertion());
         }
         self.verify_chain(certificate, intermediates, now)?;
-        if self.verification == Verification::Full {
+        let issuers = [intermediates, &self.trusted_certificates];
+        revocation::check_revocation(certificate, issuers, &self.options.revocation_lists, now)?;
+        if self.verification != Verification::Chain {
             self.verify_name(certificate, intermediates, server_name)?;
         }
-        if let Some(observer) = &self.on_verified {
+        if let Some(observer) = &self.options.on_verified {
             observer.record_certificate(server_name, certificate);
         }
         Ok(ServerCertVerified::assertion())

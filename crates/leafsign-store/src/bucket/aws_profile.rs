@@ -2,24 +2,26 @@
 
 use std::collections::BTreeMap;
 use std::env;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use object_store::CredentialProvider;
-use object_store::aws::AwsCredential;
+use object_store::aws::{AwsCredential, AwsCredentialProvider};
 
 use crate::store_url::Bucket;
 
 /// One section of a credentials file. Each request reads it, so a new key needs no restart.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct AwsProfile {
     path: PathBuf,
     name: String,
+    /// Whether the URL or `AWS_PROFILE` names it.
+    is_explicit: bool,
 }
 
 impl AwsProfile {
     /// Follows the AWS CLI's precedence: the URL's profile, the environment's credentials, then the
-    /// file's profile if it has keys. `None` leaves the choice to `object_store`.
+    /// file's profile. `None` leaves the choice to `object_store`.
     pub fn select(bucket: &Bucket, has_environment_credentials: bool) -> Option<Self> {
         let url_path = bucket.get_parameter("credentials_file");
         let url_name = bucket.get_parameter("profile");
@@ -29,15 +31,22 @@ impl AwsProfile {
         let is_in_url = url_path.or(url_name).is_some();
         let explicit_name =
             if is_in_url { url_name.map(String::from) } else { env::var("AWS_PROFILE").ok() };
-        let is_explicit = explicit_name.is_some();
-        let profile = Self { path, name: explicit_name.unwrap_or_else(|| "default".into()) };
-        let is_selected = is_in_url
-            || !has_environment_credentials && (is_explicit || profile.read_credential().is_ok());
-        is_selected.then_some(profile)
+        let is_explicit = is_in_url || explicit_name.is_some();
+        let name = explicit_name.unwrap_or_else(|| "default".into());
+        (is_in_url || !has_environment_credentials).then_some(Self { path, name, is_explicit })
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Returns the profile's provider, unless it is the default one and has no keys now.
+    pub fn find_provider(&self) -> Option<AwsCredentialProvider> {
+        (self.is_explicit || self.read_credential().is_ok()).then(|| Arc::new(self.clone()) as _)
     }
 
     fn read_credential(&self) -> Result<AwsCredential, String> {
-        let Self { path, name } = self;
+        let Self { path, name, .. } = self;
         let text = std::fs::read_to_string(path)
             .map_err(|error| format!("cannot read {}: {error}", path.display()))?;
         let mut fields = parse_section(&text, name);

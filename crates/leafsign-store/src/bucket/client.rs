@@ -1,5 +1,6 @@
 //! Clients for S3, Google Cloud Storage and Azure Blob Storage.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ use crate::error::{StoreError, describe_error};
 use crate::store_url::{Bucket, Location, Provider, StoreUrl};
 
 const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// Where `object_store` looks for Google's application default credentials, in the home directory.
+const GOOGLE_DEFAULT_FILE: &str = ".config/gcloud/application_default_credentials.json";
 
 /// Returns a client for large objects in the bucket of `url`, and the URL's prefix. The client
 /// retries a stalled or throttled request. Its errors can contain credentials: print them with
@@ -49,9 +52,10 @@ fn create_client(
     let ca_file = bucket.get_parameter("ca_file").map(String::from);
     let create_connector =
         |timeout, connections| Connector { ca_file: ca_file.clone(), timeout, connections };
-    // The three builders have these methods in common, but no trait.
+    // The three builders have these methods in common, but no trait. `$find_provider` overrides the
+    // provider of `object_store`. The choice is repeated when `$default_path` or a `$file_key` changes.
     macro_rules! build_client {
-        ($builder:expr, $credentials:expr, $key:ident, $endpoint_key:ident,
+        ($builder:expr, $find_provider:expr, $default_path:expr, $key:ident, $endpoint_key:ident,
          [$($name:literal => $name_key:ident),*], [$($file_key:ident),*]) => {{
             let mut builder = $builder;
             for (name, key) in [("endpoint", $key::$endpoint_key), $(($name, $key::$name_key)),*] {
@@ -63,7 +67,8 @@ fn create_client(
             if endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")) {
                 builder = builder.with_config($key::Client(ClientConfigKey::AllowHttp), "true");
             }
-            let credentials = match $credentials {
+            let find_provider = $find_provider;
+            let credentials = match find_provider() {
                 Some(credentials) => credentials,
                 // Only a built client exposes the provider that the environment selects.
                 None => {
@@ -71,8 +76,11 @@ fn create_client(
                     let source = (builder.clone().with_retry(create_single_retry_config()))
                         .with_http_connector(create_connector(Timeout::Stall, Arc::default()));
                     let provider = FileCredentials::create_provider(
-                        paths.iter().flatten().cloned().collect(),
-                        move || Ok(source.clone().build()?.credentials().clone()),
+                        paths.iter().flatten().map(PathBuf::from).chain($default_path).collect(),
+                        move || match find_provider() {
+                            Some(provider) => Ok(provider),
+                            None => Ok(source.clone().build()?.credentials().clone()),
+                        },
                     );
                     let provider = provider.map_err(|error| describe_error(&error))?;
                     BackgroundCredentials::wrap_provider(&provider)
@@ -87,9 +95,11 @@ fn create_client(
         Provider::S3 => {
             let builder = create_s3_builder(bucket);
             let profile = select_profile(bucket, &builder)?;
+            let profile_path = profile.as_ref().map(|profile| profile.get_path().to_owned());
             build_client!(
                 builder,
-                profile.map(|profile| Arc::new(profile) as _),
+                move || profile.as_ref()?.find_provider(),
+                profile_path,
                 AmazonS3ConfigKey,
                 S3Endpoint,
                 ["region" => Region],
@@ -98,7 +108,8 @@ fn create_client(
         }
         Provider::Google => build_client!(
             GoogleCloudStorageBuilder::from_env().with_bucket_name(&bucket.name),
-            None,
+            || None,
+            std::env::var_os("HOME").map(|home| PathBuf::from(home).join(GOOGLE_DEFAULT_FILE)),
             GoogleConfigKey,
             BaseUrl,
             ["credentials_file" => ServiceAccount],
@@ -106,7 +117,8 @@ fn create_client(
         ),
         Provider::Azure => build_client!(
             MicrosoftAzureBuilder::from_env().with_container_name(&bucket.name),
-            None,
+            || None,
+            None::<PathBuf>,
             AzureConfigKey,
             Endpoint,
             ["account" => AccountName],
@@ -137,7 +149,7 @@ fn select_profile(
     let is_set = |key: &Key| builder.get_config_value(key).is_some();
     let profile =
         AwsProfile::select(bucket, is_set(&Key::AccessKeyId) || is_set(&Key::WebIdentityTokenFile));
-    if profile.is_some()
+    if profile.as_ref().and_then(AwsProfile::find_provider).is_some()
         || is_set(&Key::AccessKeyId)
         || is_set(&Key::ContainerCredentialsRelativeUri)
     {
@@ -152,7 +164,7 @@ fn select_profile(
             return Err(format!("{present} is set, but {missing} is not"));
         }
     }
-    Ok(None)
+    Ok(profile)
 }
 
 /// Retries a quick failure, such as a closed idle connection, and never a timeout.

@@ -4,6 +4,7 @@
 //! that request if the refresh fails, although they are still valid.
 
 use std::fmt::{self, Debug};
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
@@ -55,7 +56,7 @@ impl<C: Debug + Send + Sync + 'static> CredentialProvider for BackgroundCredenti
 
 /// Creates its provider anew whenever a file has changed, since `object_store` reads it only once.
 pub(super) struct FileCredentials<C> {
-    paths: Vec<String>,
+    paths: Vec<PathBuf>,
     create_provider: Box<dyn Fn() -> object_store::Result<Provider<C>> + Send + Sync>,
     /// The digest of the files, and the provider that was created from them.
     current: Mutex<([u8; 32], Provider<C>)>,
@@ -63,7 +64,7 @@ pub(super) struct FileCredentials<C> {
 
 impl<C: Debug + Send + Sync + 'static> FileCredentials<C> {
     pub fn create_provider(
-        paths: Vec<String>,
+        paths: Vec<PathBuf>,
         create_provider: impl Fn() -> object_store::Result<Provider<C>> + Send + Sync + 'static,
     ) -> object_store::Result<Provider<C>> {
         let current = Mutex::new((compute_digest(&paths), create_provider()?));
@@ -92,7 +93,7 @@ impl<C> Debug for FileCredentials<C> {
 }
 
 /// The provider reports a file that cannot be read.
-fn compute_digest(paths: &[String]) -> [u8; 32] {
+fn compute_digest(paths: &[PathBuf]) -> [u8; 32] {
     let contents = paths.iter().map(|path| std::fs::read(path).unwrap_or_default());
     contents.fold(Sha256::new(), Sha256::chain_update).finalize().into()
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use http_body_util::BodyExt;
 use leafsign_process::resolver::resolve_host;
-use leafsign_trust::{Certificates, Verification};
+use leafsign_trust::{Options, Verification};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
@@ -22,7 +22,9 @@ use object_store::{ClientConfigKey, ClientOptions};
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 
 use self::upload::{STALL_TIMEOUT, Uploader};
-use crate::certificates::{claim_certificate_check, create_config_builder};
+use crate::certificates::{
+    claim_certificate_check, create_config_builder, load_system_certificates,
+};
 use crate::connections::{PoolSlot, REQUEST_TIMEOUT};
 use crate::error::describe_error;
 use crate::object::BackendResult;
@@ -61,9 +63,6 @@ pub(super) struct NewConnection;
 #[derive(Debug)]
 struct Service {
     options: ClientOptions,
-    /// Those of the system and of the proxy.
-    certificates: Certificates,
-    /// Read for each pool, so that a renewed certificate needs no restart.
     ca_file: Option<String>,
     timeout: Timeout,
     connections: Arc<Connections>,
@@ -131,18 +130,8 @@ impl HttpConnector for Connector {
 
 impl Connector {
     fn create_service(&self, options: &ClientOptions) -> BackendResult<Service> {
-        let mut certificates = match is_enabled(options, ClientConfigKey::NoSystemCertificates) {
-            true => Vec::new(),
-            // An http:// endpoint or `ca_file` works without them.
-            false => leafsign_trust::load_system_certificates().unwrap_or_default(),
-        };
-        if let Some(pem) = options.get_config_value(&ClientConfigKey::ProxyCaCertificate) {
-            let result = leafsign_trust::parse_certificates(pem.as_bytes());
-            certificates.extend(result.map_err(|error| format!("proxy_ca_certificate: {error}"))?);
-        }
         let service = Service {
             options: options.clone(),
-            certificates,
             ca_file: self.ca_file.clone(),
             timeout: self.timeout,
             connections: self.connections.clone(),
@@ -209,8 +198,18 @@ impl Service {
         }
     }
 
+    /// Reads the trusted certificates, so that a renewed one needs no restart.
     fn create_client(&self, port: u16) -> BackendResult<reqwest::Client> {
-        let mut certificates = self.certificates.clone();
+        let mut certificates =
+            match is_enabled(&self.options, ClientConfigKey::NoSystemCertificates) {
+                true => Vec::new(),
+                // An http:// endpoint or `ca_file` works without them.
+                false => load_system_certificates().unwrap_or_default(),
+            };
+        if let Some(pem) = self.options.get_config_value(&ClientConfigKey::ProxyCaCertificate) {
+            let result = leafsign_trust::parse_certificates(pem.as_bytes());
+            certificates.extend(result.map_err(|error| format!("proxy_ca_certificate: {error}"))?);
+        }
         if let Some(path) = &self.ca_file {
             let result = leafsign_trust::load_certificates(Path::new(path));
             certificates.extend(result.map_err(|error| format!("ca_file {path}: {error}"))?);
@@ -220,7 +219,8 @@ impl Service {
                 true => Verification::None,
                 false => Verification::Full,
             };
-        let tls = create_config_builder(certificates, verification, port).with_no_client_auth();
+        let tls = create_config_builder(certificates, verification, Options::default(), port)
+            .with_no_client_auth();
         let get_option = |key| self.options.get_config_value(&key);
         // Compression would change the length and weaken the ETag.
         let mut builder = reqwest::Client::builder()

@@ -1,25 +1,22 @@
 //! One connection to a server whose identity and durability are checked, and its SQL.
+//!
+//! A pooler in transaction mode, such as PgBouncer, runs each statement in any of its sessions. So no
+//! statement is prepared under a name, and each one checks the server's durability itself.
 
-use std::time::Duration;
+use std::sync::LazyLock;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
-use leafsign_process::resolver::resolve_host;
-use tokio::task::AbortHandle;
 use tokio_postgres::error::SqlState;
-use tokio_postgres::{Client, Statement};
+use tokio_postgres::types::{ToSql, Type};
+use tokio_postgres::{Client, Row};
 
-use super::config::ConnectConfig;
+use super::login::{Login, Session};
+use crate::certificates::claim_certificate_check;
 use crate::connections::REQUEST_TIMEOUT;
 use crate::error::describe_error;
 use crate::identity::IdentityCheck;
 use crate::object::{BackendResult, ObjectName, Versioned, WriteOutcome, generate_version};
 use crate::store_url::Database;
 
-/// The default of the parameter `connect_timeout`; it covers eight round trips between continents.
-const CONNECT_TIMEOUT: Duration = REQUEST_TIMEOUT.saturating_mul(2);
-/// An address gets this long before the next one is tried beside it (RFC 8305, section 5).
-const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 const FOREIGN_RESPONSE: &str = "the response belongs to another request";
 const TABLE: &str = "public.leafsign_objects";
 /// Only `name` is indexed and each page keeps free space, so updates are heap-only and are pruned
@@ -27,87 +24,68 @@ const TABLE: &str = "public.leafsign_objects";
 const TABLE_DEFINITION: &str = "(name text PRIMARY KEY, version text NOT NULL, bytes bytea NOT NULL) \
                                 WITH (fillfactor = 50, vacuum_truncate = false)";
 
+/// One row: why the server cannot be a store, and the object's version and changed bytes.
+static SELECT: LazyLock<String> = LazyLock::new(|| {
+    format!(
+        "SELECT {}, version, CASE WHEN version = $2 THEN NULL ELSE bytes END \
+         FROM (SELECT) AS server LEFT JOIN {TABLE} ON name = $1",
+        format_problem_expression()
+    )
+});
+static INSERT: LazyLock<String> = LazyLock::new(|| {
+    format!(
+        "INSERT INTO {TABLE} (name, version, bytes) SELECT $1, $2, $3 WHERE ({}) IS NULL \
+         ON CONFLICT DO NOTHING RETURNING version",
+        format_problem_expression()
+    )
+});
+static UPDATE: LazyLock<String> = LazyLock::new(|| {
+    format!(
+        "UPDATE {TABLE} SET version = $2, bytes = $3 \
+         WHERE name = $1 AND version = $4 AND ({}) IS NULL RETURNING version",
+        format_problem_expression()
+    )
+});
+
 pub(super) struct Connection {
-    client: Client,
-    statements: Statements,
-    _task: AbortOnDrop,
+    session: Session,
+    /// See [`Login::find_tls_server`].
+    tls_server: Option<(String, u16)>,
 }
-
-struct Statements {
-    select: Statement,
-    insert: Statement,
-    update: Statement,
-}
-
-/// Closes the socket, on which the task would otherwise wait for a lost response forever.
-struct AbortOnDrop(AbortHandle);
 
 impl Connection {
     /// Connects, checks the server's durability, and creates the table if it is missing.
     /// An address whose server holds another store's record counts as failed.
     pub async fn open(database: &Database, identity: &IdentityCheck) -> BackendResult<Self> {
-        let connect = |config| async move {
-            let connection = Self::connect(config).await?;
-            let record = connection.read_row(&ObjectName::Record.to_string(), None).await?;
-            identity.check_object(ObjectName::Record, record.as_ref())?;
+        let login = &Login::load(database)?;
+        let prepare = |session| async move {
+            let connection = Self { session, tls_server: login.find_tls_server() };
+            identity
+                .check_object(ObjectName::Record, connection.read_first_record().await?.as_ref())?;
             Ok(connection)
         };
-        race_addresses(database, connect).await
+        login.race_addresses(prepare).await
     }
 
-    /// Logs in and out, so that the expiry of the server's current certificate is known.
-    pub async fn check_certificate(database: &Database) {
-        let log_in = |config: ConnectConfig| async move {
-            let (client, connection) = config.postgres.connect(config.tls).await?;
-            drop(client);
-            Ok(connection.await?)
+    /// If that is due, logs in and out, so that the expiry of the server's current certificate is known.
+    pub fn start_certificate_check(&self, database: &Database) {
+        let server = self.tls_server.as_ref();
+        let Some((host, _)) = server.filter(|(host, port)| claim_certificate_check(host, *port))
+        else {
+            return;
         };
-        if let Err(error) = race_addresses(database, log_in).await {
-            let (host, problem) = (&database.host, describe_error(&*error));
-            tracing::warn!(host, problem, "the store refuses new connections");
-        }
-    }
-
-    async fn connect(config: ConnectConfig) -> BackendResult<Self> {
-        let (client, connection) =
-            config.postgres.connect(config.tls).await.map_err(|error| {
-                match (describe_error(&error), config.missing_password_cause) {
-                    (text, Some(cause)) if text.contains("password") => format!("{text} ({cause})"),
-                    (text, _) if text.contains("UnknownIssuer") => {
-                        format!("{text} (sslrootcert must have the server's certificate or its CA)")
-                    }
-                    (text, _) if text.contains("HandshakeFailure") => format!(
-                        "{text} (the server's key type or ciphers are unsupported: its key must \
-                         be RSA, ECDSA or Ed25519, not RSA-PSS)"
-                    ),
-                    (text, _) => text,
-                }
-            })?;
-        let task = AbortOnDrop(tokio::spawn(connection).abort_handle());
-        // These end the server's process for a connection that this side has discarded.
-        let settings = format!(
-            "SET lock_timeout = {}; SET tcp_keepalives_idle = 30; SET tcp_keepalives_interval = 10",
-            REQUEST_TIMEOUT.as_millis()
-        );
-        let (durability, settings, statements) = tokio::join!(
-            check_durability(&client),
-            client.batch_execute(&settings),
-            Statements::prepare(&client)
-        );
-        durability?;
-        settings?;
-        let statements = match statements {
-            Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => {
-                create_table(&client).await?;
-                Statements::prepare(&client).await?
+        let (host, database) = (host.clone(), database.clone());
+        tokio::spawn(async move {
+            let check = async { Login::load(&database)?.race_addresses(Session::close).await };
+            if let Err(error) = check.await {
+                let problem = describe_error(&*error);
+                tracing::warn!(host, problem, "the store refuses new connections");
             }
-            result => result?,
-        };
-        Ok(Self { client, statements, _task: task })
+        });
     }
 
     pub fn is_closed(&self) -> bool {
-        self.client.is_closed()
+        self.session.client.is_closed()
     }
 
     /// Transfers the row's bytes only if its version differs from that of `cached`.
@@ -117,10 +95,12 @@ impl Connection {
         cached: Option<Versioned>,
     ) -> BackendResult<Option<Versioned>> {
         let cached_version = cached.as_ref().map(|object| &*object.version);
-        let row = self.client.query_opt(&self.statements.select, &[&name, &cached_version]).await?;
-        let Some(row) = row else { return Ok(None) };
-        let version = row.try_get(0)?;
-        Ok(Some(match row.try_get::<_, Option<Vec<u8>>>(1)? {
+        let parameters: [(&(dyn ToSql + Sync), _); 2] =
+            [(&name, Type::TEXT), (&cached_version, Type::TEXT)];
+        let row = self.session.client.query_typed_one(&SELECT, &parameters).await?;
+        check_problem_column(&row)?;
+        let Some(version) = row.try_get(1)? else { return Ok(None) };
+        Ok(Some(match row.try_get::<_, Option<Vec<u8>>>(2)? {
             Some(bytes) => Versioned { bytes: bytes.into(), version },
             None => cached.filter(|object| object.version == version).ok_or(FOREIGN_RESPONSE)?,
         }))
@@ -132,16 +112,19 @@ impl Connection {
         bytes: &[u8],
         expected_version: Option<&str>,
     ) -> BackendResult<WriteOutcome> {
-        let (version, Statements { insert, update, .. }) =
-            (generate_version(bytes), &self.statements);
+        let (client, version) = (&self.session.client, generate_version(bytes));
+        let parameters: [(&(dyn ToSql + Sync), _); 4] = [
+            (&name, Type::TEXT),
+            (&version, Type::TEXT),
+            (&bytes, Type::BYTEA),
+            (&expected_version, Type::TEXT),
+        ];
         let row = match expected_version {
-            Some(expected) => {
-                self.client.query_opt(update, &[&name, &version, &bytes, &expected]).await?
-            }
-            None => self.client.query_opt(insert, &[&name, &version, &bytes]).await?,
+            Some(_) => client.query_typed_opt(&UPDATE, &parameters).await?,
+            None => client.query_typed_opt(&INSERT, &parameters[..3]).await?,
         };
         let Some(row) = row else {
-            check_durability(&self.client).await?;
+            check_durability(client).await?;
             return Ok(WriteOutcome::Conflict);
         };
         // `version` is a hash of `bytes` and a nonce.
@@ -150,67 +133,29 @@ impl Connection {
         }
         Ok(WriteOutcome::Written { version })
     }
-}
 
-impl Statements {
-    async fn prepare(client: &Client) -> Result<Self, tokio_postgres::Error> {
-        // A reload changes the settings of open connections, so each write checks them too.
-        let is_durable = format!("({}) IS NULL", format_problem_expression());
-        let select = format!(
-            "SELECT version, CASE WHEN version = $2 THEN NULL ELSE bytes END FROM {TABLE} \
-             WHERE name = $1"
+    async fn read_first_record(&self) -> BackendResult<Option<Versioned>> {
+        // These end the server's process for a connection that this side has discarded. Nothing else
+        // depends on them, so a pooler may apply them to another session.
+        let settings = format!(
+            "SET lock_timeout = {}; SET tcp_keepalives_idle = 30; SET tcp_keepalives_interval = 10",
+            REQUEST_TIMEOUT.as_millis()
         );
-        let insert = format!(
-            "INSERT INTO {TABLE} (name, version, bytes) SELECT $1, $2, $3 WHERE {is_durable} \
-             ON CONFLICT DO NOTHING RETURNING version"
-        );
-        let update = format!(
-            "UPDATE {TABLE} SET version = $2, bytes = $3 \
-             WHERE name = $1 AND version = $4 AND {is_durable} RETURNING version"
-        );
-        let (select, insert, update) =
-            tokio::join!(client.prepare(&select), client.prepare(&insert), client.prepare(&update));
-        Ok(Self { select: select?, insert: insert?, update: update? })
-    }
-}
-
-impl Drop for AbortOnDrop {
-    fn drop(&mut self) {
-        self.0.abort();
-    }
-}
-
-/// Returns the first success of `connect` at one of the host's addresses, or else every failure.
-/// As in libpq, `connect_timeout` applies to each address, and not to the name's lookup.
-async fn race_addresses<T, F: Future<Output = BackendResult<T>>>(
-    database: &Database,
-    connect: impl Fn(ConnectConfig) -> F,
-) -> BackendResult<T> {
-    let config = ConnectConfig::load(database)?;
-    let timeout = config.postgres.get_connect_timeout().copied().unwrap_or(CONNECT_TIMEOUT);
-    let mut configs = vec![config.clone()];
-    if !database.is_unix_socket() && config.postgres.get_hostaddrs().is_empty() {
-        let addresses = resolve_host(&database.host).await?;
-        configs = vec![config; addresses.len()];
-        for (config, address) in configs.iter_mut().zip(addresses) {
-            config.postgres.hostaddr(address.ip());
+        let (client, name) = (&self.session.client, ObjectName::Record.to_string());
+        let (settings, record) =
+            tokio::join!(client.batch_execute(&settings), self.read_row(&name, None));
+        settings?;
+        let get_code = |error: &tokio_postgres::Error| error.code().cloned();
+        match record {
+            Err(error)
+                if error.downcast_ref().and_then(get_code) == Some(SqlState::UNDEFINED_TABLE) =>
+            {
+                check_durability(client).await?;
+                create_table(client).await?;
+                self.read_row(&name, None).await
+            }
+            record => record,
         }
-    }
-    let (mut configs, mut attempts) = (configs.into_iter(), FuturesUnordered::new());
-    let mut problems = std::collections::BTreeSet::new();
-    loop {
-        attempts
-            .extend(configs.next().map(|config| tokio::time::timeout(timeout, connect(config))));
-        let result = tokio::select! {
-            result = attempts.next() => result,
-            () = tokio::time::sleep(ATTEMPT_DELAY), if configs.len() > 0 => continue,
-        };
-        problems.insert(match result {
-            Some(Ok(Ok(value))) => return Ok(value),
-            Some(Ok(Err(error))) => describe_error(&*error),
-            Some(Err(_)) => format!("connecting timed out after {timeout:?}"),
-            None => return Err(Vec::from_iter(problems).join("; ").into()),
-        });
     }
 }
 
@@ -231,8 +176,11 @@ fn format_problem_expression() -> String {
 }
 
 async fn check_durability(client: &Client) -> BackendResult<()> {
-    let row =
-        client.query_typed_one(&format!("SELECT {}", format_problem_expression()), &[]).await?;
+    let query = format!("SELECT {}", format_problem_expression());
+    check_problem_column(&client.query_typed_one(&query, &[]).await?)
+}
+
+fn check_problem_column(row: &Row) -> BackendResult<()> {
     row.try_get::<_, Option<String>>(0)?.map_or(Ok(()), |problem| Err(problem.into()))
 }
 

@@ -3,9 +3,13 @@
 //! Each object has its own connection, so that a head never waits behind the record. Concurrent
 //! calls for one object are pipelined. A read or a successful write is one round trip.
 
-mod config;
+mod authentication;
 mod connection;
+mod login;
 mod password_file;
+mod settings;
+mod socket;
+mod tls;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,8 +20,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::connection::Connection;
+pub(crate) use self::settings::check_parameter;
 use crate::backend::Route;
-use crate::certificates::claim_certificate_check;
 use crate::connections::{PoolSlot, REQUEST_TIMEOUT};
 use crate::error::describe_error;
 use crate::identity::IdentityCheck;
@@ -89,12 +93,9 @@ impl DatabaseClient {
         let connection = attempt.wait_for(Option::is_some).await?.clone();
         let connection = connection.expect("the attempt has ended")?;
         let guard = self.pool.guard_pool(pool);
-        let value = limit_duration(request(connection)).await?;
+        let value = limit_duration(request(connection.clone())).await?;
         guard.keep_pool();
-        if claim_certificate_check(&self.database.host, self.database.port) {
-            let database = self.database.clone();
-            tokio::spawn(async move { Connection::check_certificate(&database).await });
-        }
+        connection.start_certificate_check(&self.database);
         Ok(value)
     }
 

@@ -7,39 +7,40 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 /// Returns the password of the first line that matches `key`: host, port, database and user.
-pub(super) fn find_password(path: &Path, key: [&str; 4]) -> io::Result<String> {
+pub(super) fn find_password(path: &Path, key: [&str; 4]) -> io::Result<Vec<u8>> {
     if path.metadata()?.permissions().mode() & 0o077 != 0 {
         return Err(io::Error::other("its group or others have access; set its mode to 0600"));
     }
-    let text = std::fs::read_to_string(path)?;
-    let password = text.lines().find_map(|line| match_line(line, key));
+    // libpq assumes no encoding, so a password or a comment need not be UTF-8.
+    let bytes = std::fs::read(path)?;
+    let password = bytes.split(|byte| *byte == b'\n').find_map(|line| match_line(line, key));
     password.ok_or_else(|| io::Error::other(format!("no line matches {}", key.join(":"))))
 }
 
-fn match_line(mut line: &str, key: [&str; 4]) -> Option<String> {
+fn match_line(mut line: &[u8], key: [&str; 4]) -> Option<Vec<u8>> {
+    while let Some(rest) = line.strip_suffix(b"\r") {
+        line = rest;
+    }
     for expected in key {
-        line = match line.strip_prefix("*:") {
+        line = match line.strip_prefix(b"*:") {
             Some(rest) => rest,
-            None => match split_field(line) {
-                (field, rest) if field == expected => rest?,
-                _ => return None,
-            },
+            None => strip_field(line, expected)?,
         };
     }
-    Some(split_field(line).0)
+    let (mut password, mut bytes) = (Vec::new(), line.iter().copied());
+    while let Some(byte) = bytes.next().filter(|byte| *byte != b':') {
+        password.push(if byte == b'\\' { bytes.next().unwrap_or(byte) } else { byte });
+    }
+    Some(password)
 }
 
-/// Returns the first field without its backslash escapes, and the text after its colon.
-fn split_field(text: &str) -> (String, Option<&str>) {
-    let (mut field, mut characters) = (String::new(), text.chars());
-    while let Some(character) = characters.next() {
-        match character {
-            ':' => return (field, Some(characters.as_str())),
-            '\\' => field.push(characters.next().unwrap_or('\\')),
-            _ => field.push(character),
-        }
+/// Returns the text after the field `expected` and its colon. A colon within the field, as in an
+/// IPv6 address, needs no backslash.
+fn strip_field<'a>(mut line: &'a [u8], expected: &str) -> Option<&'a [u8]> {
+    for byte in expected.bytes() {
+        line = line.strip_prefix(b"\\").unwrap_or(line).strip_prefix(&[byte])?;
     }
-    (field, None)
+    line.strip_prefix(b":")
 }
 
 #[cfg(test)]
@@ -50,6 +51,7 @@ mod tests {
     fn matches_wildcards_and_escapes_as_libpq_does() {
         for (line, expected) in [
             (r"\:\:1:5432:db:user:a\:b\\ c", Some(r"a:b\ c")),
+            ("::1:5432:db:user:plain\r\r", Some("plain")),
             ("*:*:*:*:any:ignored", Some("any")),
             ("*:5433:db:user:other port", None),
             (r"*:*:\*:user:literal star", None),
@@ -57,8 +59,8 @@ mod tests {
             ("*:*:db:user", None),
         ] {
             assert_eq!(
-                match_line(line, ["::1", "5432", "db", "user"]).as_deref(),
-                expected,
+                match_line(line.as_bytes(), ["::1", "5432", "db", "user"]).as_deref(),
+                expected.map(str::as_bytes),
                 "{line}"
             );
         }

@@ -1,141 +1,123 @@
 //! The parts of a `postgres://` URL.
+//!
+//! libpq's syntax is not that of the `url` crate: the host can be empty after a user, and `+` and
+//! `#` are ordinary characters.
 
 use std::net::IpAddr;
-use std::time::Duration;
 
 use percent_encoding::percent_decode_str;
-use url::Url;
 
-use super::parameters::{Parameters, parse_parameters};
-use crate::error::describe_error;
+use super::parameters::Parameters;
+use crate::postgres::check_parameter;
 
-pub(crate) const SSL_MODES: [&str; 6] =
-    ["disable", "allow", "prefer", "require", "verify-ca", "verify-full"];
+pub(crate) const DEFAULT_PORT: u16 = 5432;
 const FORM: &str = "write postgres://USER@HOST:PORT/DATABASE";
-const DEFAULT_PORT: u16 = 5432;
-/// Parameters that this crate interprets.
-const OWN_PARAMETERS: [&str; 10] = [
-    "host",
-    "port",
-    "dbname",
-    "user",
-    "passfile",
-    "sslmode",
-    "sslrootcert",
-    "sslcert",
-    "sslkey",
-    "keepalives_count",
-];
-/// Parameters that `tokio-postgres` interprets.
-const DRIVER_PARAMETERS: [&str; 11] = [
-    "hostaddr",
-    "application_name",
-    "options",
-    "channel_binding",
-    "sslnegotiation",
-    "connect_timeout",
-    "keepalives",
-    "keepalives_idle",
-    "keepalives_interval",
-    "tcp_user_timeout",
-    "target_session_attrs",
-];
-/// Shorter than a firewall's idle timeout; the driver's default is two hours.
-const KEEPALIVE_IDLE_SECONDS: &str = "30";
+const SECRET_PARAMETERS: [&str; 5] =
+    ["password", "sslpassword", "scram_client_key", "scram_server_key", "oauth_client_secret"];
 
+/// libpq's parameters, with the other parts of the URL under their names. The environment and a
+/// service file complete them for each connection.
 #[derive(Clone, Debug)]
 pub(crate) struct Database {
-    /// A host name in lower case, an address, or the directory of a Unix socket.
-    pub host: String,
-    pub port: u16,
-    pub name: String,
     pub parameters: Parameters,
-    /// Lacks the password and the TLS mode.
-    pub config: Box<tokio_postgres::Config>,
 }
 
 impl Database {
-    pub fn parse(url: &Url) -> Result<Self, String> {
-        if url.password().is_some() || url.query_pairs().any(|(name, _)| name == "password") {
-            return Err("it has a password; put that in a password file or in PGPASSWORD".into());
+    /// `text` follows the scheme's `://`.
+    pub fn parse(text: &str) -> Result<Self, String> {
+        let (text, query) = text.split_once('?').unwrap_or((text, ""));
+        let (authority, path) = text.split_once('/').unwrap_or((text, ""));
+        let (user_info, server) = authority.rsplit_once('@').unwrap_or(("", authority));
+        let (user, password) = user_info.split_once(':').unwrap_or((user_info, ""));
+        let (host, port) = split_server(server)?;
+        let parts = [
+            ("user", user),
+            ("password", password),
+            ("host", &host),
+            ("port", port),
+            ("dbname", path.trim_matches('/')),
+        ];
+        let mut pairs = Vec::from_iter(parts.into_iter().filter(|(_, value)| !value.is_empty()));
+        for pair in query.split('&').filter(|pair| !pair.is_empty()) {
+            pairs.push(pair.split_once('=').ok_or("a parameter has no `=`")?);
         }
-        let parameters =
-            parse_parameters(url, &[&OWN_PARAMETERS[..], &DRIVER_PARAMETERS].concat())?;
-        // As in libpq, a parameter overrides the corresponding part of the URL.
-        let get_part = |name: &str, part: &str| {
-            let part = percent_decode_str(part).decode_utf8_lossy().into_owned();
-            parameters.get(name).cloned().or(Some(part)).filter(|part| !part.is_empty())
-        };
-        let host = get_part("host", url.host_str().unwrap_or_default().trim_matches(['[', ']']));
-        let host = match host.ok_or_else(|| format!("it names no host; {FORM}"))? {
-            host if host.contains(',') => {
-                return Err("it names several hosts; a store is one server".into());
+        // A parameter overrides an earlier one, and the corresponding part of the URL.
+        let mut parameters = Parameters::new();
+        for (name, value) in pairs {
+            let (name, value) = (decode_part(name)?, decode_part(value)?);
+            let (name, value) = match (&*name, &*value) {
+                ("ssl", "true") | ("requiressl", "1") => ("sslmode".into(), "require".into()),
+                ("requiressl", "0") => ("sslmode".into(), "prefer".into()),
+                _ => (name, value),
+            };
+            if SECRET_PARAMETERS.contains(&&*name) && !value.is_empty() {
+                return Err(format!(
+                    "it has a {name}, but URLs appear in logs and in the status; put a password in \
+                     a password file or in PGPASSWORD"
+                ));
             }
-            host if host.starts_with('/') => host,
-            host => host.to_lowercase(),
-        };
-        let port = parse_number(&parameters, "port")?.or(url.port()).unwrap_or(DEFAULT_PORT);
-        let user = get_part("user", url.username());
-        let name = get_part("dbname", url.path().trim_matches('/')).or_else(|| user.clone());
-        let name = name.ok_or_else(|| format!("it names no database; {FORM}"))?;
-        if parameters.get("sslmode").is_some_and(|mode| !SSL_MODES.contains(&&**mode)) {
-            return Err(format!(
-                "the parameter \"sslmode\" is not one of {}",
-                SSL_MODES.join(", ")
-            ));
+            check_parameter(&name, &value)?;
+            parameters.insert(name, value);
         }
-        let mut config = Box::new(parse_driver_parameters(&parameters)?);
-        config.host(&host).port(port).dbname(&name);
-        if let Some(user) = user {
-            config.user(user);
-        }
-        Ok(Self { host, port, name, parameters, config })
+        Ok(Self { parameters })
     }
 
-    pub fn is_unix_socket(&self) -> bool {
-        self.host.starts_with('/')
-    }
-
-    /// Returns whether the connection stays on this machine.
-    pub fn is_local(&self) -> bool {
-        match self.config.get_hostaddrs() {
-            [] => {
-                self.is_unix_socket()
-                    || self.host == "localhost"
-                    || self.host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
-            }
-            addresses => addresses.iter().all(IpAddr::is_loopback),
-        }
+    /// Returns the host, the port and the database. Every machine must get the same text, so it does
+    /// not depend on the environment.
+    pub fn get_identity(&self) -> String {
+        let host = match self.get_parameter("host").or(self.get_parameter("hostaddr")) {
+            Some(directory) if is_socket_directory(directory) => directory.to_owned(),
+            Some(host) => host.to_lowercase(),
+            None => self.get_parameter("service").map_or(String::new(), |it| format!("[{it}]")),
+        };
+        let port = self.get_parameter("port").and_then(|port| port.trim().parse().ok());
+        let name = self.get_parameter("dbname").or(self.get_parameter("user")).unwrap_or_default();
+        format!("{host} {} {name}", port.unwrap_or(DEFAULT_PORT))
     }
 
     /// Returns whether the connection leaves the machine, and the URL turns TLS off.
     pub fn is_unverified(&self) -> bool {
-        !self.is_local() && self.parameters.get("sslmode").is_some_and(|mode| mode == "disable")
+        !is_local(self.get_parameter("host"), self.get_parameter("hostaddr"))
+            && self.get_parameter("sslmode") == Some("disable")
+    }
+
+    fn get_parameter(&self, name: &str) -> Option<&str> {
+        self.parameters.get(name).map(String::as_str).filter(|value| !value.is_empty())
     }
 }
 
-fn parse_driver_parameters(parameters: &Parameters) -> Result<tokio_postgres::Config, String> {
-    let mut text = format!("application_name=leafsign keepalives_idle={KEEPALIVE_IDLE_SECONDS}");
-    for (name, value) in parameters.iter().filter(|(name, _)| DRIVER_PARAMETERS.contains(&&***name))
-    {
-        text += &format!(" {name}='{}'", value.replace('\\', r"\\").replace('\'', r"\'"));
-    }
-    let mut config: tokio_postgres::Config =
-        text.parse().map_err(|error| describe_error(&error))?;
-    // The driver has another name for the first of these, and another unit for the second.
-    if let Some(count) = parse_number(parameters, "keepalives_count")? {
-        config.keepalives_retries(count);
-    }
-    if let Some(timeout_ms) = parse_number(parameters, "tcp_user_timeout")? {
-        config.tcp_user_timeout(Duration::from_millis(timeout_ms));
-    }
-    Ok(config)
+/// Returns whether a connection with these parameters stays on this machine.
+pub(crate) fn is_local(host: Option<&str>, hostaddr: Option<&str>) -> bool {
+    hostaddr.or(host).is_none_or(|host| {
+        is_socket_directory(host)
+            || host.eq_ignore_ascii_case("localhost")
+            || host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
+    })
 }
 
-fn parse_number<T: std::str::FromStr>(
-    parameters: &Parameters,
-    name: &str,
-) -> Result<Option<T>, String> {
-    let result = parameters.get(name).map(|value| value.parse()).transpose();
-    result.map_err(|_| format!("the parameter {name:?} is not a number in its range"))
+/// `@` starts a name in Linux's abstract namespace.
+pub(crate) fn is_socket_directory(host: &str) -> bool {
+    host.starts_with(['/', '@'])
+}
+
+/// Returns the host and the port of `server`, which are still percent-encoded.
+fn split_server(server: &str) -> Result<(String, &str), String> {
+    if server.contains(',') {
+        return Ok((server.to_owned(), ""));
+    }
+    let Some(rest) = server.strip_prefix('[') else {
+        let (host, port) = server.split_once(':').unwrap_or((server, ""));
+        return Ok((host.to_owned(), port));
+    };
+    let parts = rest.split_once(']').filter(|(_, rest)| rest.is_empty() || rest.starts_with(':'));
+    let (address, rest) = parts.ok_or_else(|| format!("its IPv6 address is invalid; {FORM}"))?;
+    // The store's identity has the shortest form of an address.
+    let host = url::Host::parse(&format!("[{address}]")).map(|host| host.to_string());
+    let host = host.as_deref().unwrap_or(address).trim_matches(['[', ']']);
+    Ok((host.to_owned(), rest.trim_start_matches(':')))
+}
+
+fn decode_part(part: &str) -> Result<String, String> {
+    let text = percent_decode_str(part).decode_utf8().ok().filter(|text| !text.contains('\0'));
+    Ok(text.ok_or("a percent-encoded part is not UTF-8, or contains %00")?.into_owned())
 }

@@ -8,8 +8,9 @@ use std::path::{Path, PathBuf};
 
 use url::Url;
 
-pub(crate) use self::database::{Database, SSL_MODES};
-use self::parameters::{NO_CREDENTIALS, Parameters, has_user_info, parse_parameters};
+pub(crate) use self::database::{DEFAULT_PORT, Database, is_local, is_socket_directory};
+pub(crate) use self::parameters::Parameters;
+use self::parameters::{NO_CREDENTIALS, has_user_info, parse_parameters};
 use crate::error::StoreError;
 
 const FORMS: &str = "write postgres://user@host:port/database, s3://bucket/prefix, \
@@ -102,8 +103,8 @@ impl StoreUrl {
             Location::Directory(directory) => {
                 return format!("file {}", directory.components().collect::<PathBuf>().display());
             }
-            Location::Database(Database { host, port, name, .. }) => {
-                return format!("postgres {host} {port} {name}");
+            Location::Database(database) => {
+                return format!("postgres {}", database.get_identity());
             }
             Location::Bucket(bucket) => bucket,
         };
@@ -141,12 +142,17 @@ impl Provider {
 }
 
 fn parse_location(text: &str) -> Result<Location, String> {
+    if let Some((scheme, rest)) = text.split_once("://")
+        && ["postgres", "postgresql"].contains(&&*scheme.to_lowercase())
+    {
+        return Database::parse(rest).map(Location::Database);
+    }
     let url = Url::parse(text).map_err(|error| format!("{error}; {FORMS}"))?;
     if url.fragment().is_some() {
         return Err("it has a fragment; write a `#` in a name as %23".into());
     }
     let provider = match url.scheme() {
-        "postgres" | "postgresql" => return Database::parse(&url).map(Location::Database),
+        "postgres" | "postgresql" => return Err(format!("`//` must follow the scheme; {FORMS}")),
         "file" | "s3" | "gs" | "az" if has_user_info(&url) => {
             return Err(format!("it has a user name or password; {NO_CREDENTIALS}"));
         }
@@ -202,13 +208,15 @@ mod tests {
             ("s3://bucket?credentials_file=keys", "absolute path"),
             ("postgres://user:SECRET@host/db", "PGPASSWORD"),
             ("postgres://user@host/db?password=SECRET", "PGPASSWORD"),
-            ("postgres://user@host/db?sslpassword=SECRET", "\"sslpassword\" is not one of"),
-            ("postgres:///db", "names no host"),
-            ("postgres://host", "names no database"),
+            ("postgres://user@host/db?sslpassword=SECRET", "it has a sslpassword"),
+            ("postgres://user:SECRET/1@host/db", "\"port\" is not a number"),
+            ("postgres://user@host/db?secret=SECRET", "\"secret\" is not one of"),
+            ("postgres://user@host/db?SECRET", "has no `=`"),
+            ("postgres://user@[::1/db", "IPv6"),
+            ("postgres://user@host/db?require_auth=md5,!none", "require_auth"),
             ("postgres://user@one,two/db", "several hosts"),
             ("postgres://user@host/db?port=65536", "\"port\" is not a number"),
             ("postgres://user@host/db?sslmode=on", "verify-full"),
-            ("postgres://user@host/db?sslrootcert=ca.pem", "absolute path"),
             ("postgres://user@host/db?connect_timeout=soon", "connect_timeout"),
             ("gs://bucket?region=a", "\"region\" is not one of"),
             ("az://container?sig=SECRET", "\"sig\" is not one of"),
@@ -228,6 +236,8 @@ mod tests {
             ("postgres://db@[::1]:1", "postgres:///?host=::1&port=1&dbname=db", true),
             ("postgres://a@host/db", "postgres://a@host:5433/db", false),
             ("postgres://a@host/db", "postgres://a@host/DB", false),
+            ("postgres:///?service=west", "postgres:///?service=east", false),
+            ("postgres:///db?hostaddr=192.0.2.1", "postgres:///db?hostaddr=192.0.2.2", false),
             ("s3://bucket/a", "s3://bucket/b", false),
             ("s3://bucket/a", "gs://bucket/a", false),
             ("s3://b?endpoint=https://one", "s3://b?endpoint=https://two", false),
@@ -235,6 +245,22 @@ mod tests {
         ] {
             let [first, second] = [first, second].map(|text| StoreUrl::parse(text).unwrap());
             assert_eq!(first.is_same_store(&second), is_same, "{first} and {second}");
+        }
+    }
+
+    /// Stored records depend on these texts.
+    #[test]
+    fn identity_of_a_database_is_that_of_earlier_releases() {
+        for (location, expected) in [
+            ("user@Host.Example/d%62/", "host.example 5432 db"),
+            ("user@host:05433", "host 5433 user"),
+            ("user@server@host/db?hostaddr=192.0.2.1", "host 5432 db"),
+            ("user@[0:0::FFFF:127.0.0.1]:1/db", "::ffff:7f00:1 1 db"),
+            ("user@%2FRun%2Fdb/db", "/Run/db 5432 db"),
+            ("a@b:1/c?user=d&host=E&port=2&dbname=f", "e 2 f"),
+        ] {
+            let url = StoreUrl::parse(&format!("postgres://{location}")).unwrap();
+            assert_eq!(url.get_identity(), format!("postgres {expected}"));
         }
     }
 

@@ -1,12 +1,11 @@
-//! The query parameters of a store's URL.
+//! The query parameters of a bucket's URL.
 
 use std::collections::BTreeMap;
 
 use url::Url;
 
 pub(super) const NO_CREDENTIALS: &str = "credentials do not belong in a URL";
-const PATH_PARAMETERS: [&str; 6] =
-    ["ca_file", "credentials_file", "passfile", "sslrootcert", "sslcert", "sslkey"];
+const PATH_PARAMETERS: [&str; 2] = ["ca_file", "credentials_file"];
 
 pub(crate) type Parameters = BTreeMap<String, String>;
 
@@ -22,7 +21,6 @@ pub(super) fn parse_parameters(url: &Url, known_names: &[&str]) -> Result<Parame
         let value = match &*name {
             _ if value.is_empty() => return Err(format!("the parameter {name:?} is empty")),
             "endpoint" => parse_endpoint(&value)?,
-            "sslrootcert" if value == "system" => value.into_owned(),
             name if PATH_PARAMETERS.contains(&name) && !value.starts_with('/') => {
                 return Err(format!("the parameter {name:?} is not an absolute path"));
             }

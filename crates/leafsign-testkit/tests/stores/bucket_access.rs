@@ -3,6 +3,7 @@
 //! `object_store` reads its settings from the environment, so a test with variables runs itself as
 //! a child process. Every endpoint is a mock on loopback.
 
+use std::net::SocketAddr;
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -37,10 +38,8 @@ fn run_child(url: &str, variables: &[(&str, &str)]) {
     assert!(expect_success(&mut command).contains("1 passed"));
 }
 
-#[tokio::test]
-async fn trusts_a_self_signed_certificate_only_from_the_current_ca_file() {
-    let mock = S3Mock::start(ANY_LOOPBACK_PORT, ServiceClass::Instant);
-    let SelfSigned { certificate_pem, key_pem } = SelfSigned::generate();
+pub fn start_tls_proxy(target: SocketAddr, certificate: &SelfSigned) -> MockServer {
+    let SelfSigned { certificate_pem, key_pem } = certificate;
     let certificate = CertificateDer::from_pem_slice(certificate_pem.as_bytes()).unwrap();
     let key = PrivateKeyDer::from_pem_slice(key_pem.as_bytes()).unwrap();
     let config = rustls::ServerConfig::builder_with_provider(
@@ -50,15 +49,21 @@ async fn trusts_a_self_signed_certificate_only_from_the_current_ca_file() {
     .unwrap()
     .with_no_client_auth()
     .with_single_cert(vec![certificate], key);
-    let (acceptor, target) =
-        (tokio_rustls::TlsAcceptor::from(Arc::new(config.unwrap())), mock.server.address);
-    let server = MockServer::serve_tcp(ANY_LOOPBACK_PORT, move |stream| {
+    let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config.unwrap()));
+    MockServer::serve_tcp(ANY_LOOPBACK_PORT, move |stream| {
         let handshake = acceptor.accept(stream);
         async move {
             let mut target = tokio::net::TcpStream::connect(target).await?;
             tokio::io::copy_bidirectional(&mut handshake.await?, &mut target).await
         }
-    });
+    })
+}
+
+#[tokio::test]
+async fn trusts_a_self_signed_certificate_only_from_the_current_ca_file() {
+    let mock = S3Mock::start(ANY_LOOPBACK_PORT, ServiceClass::Instant);
+    let certificate = SelfSigned::generate();
+    let server = start_tls_proxy(mock.server.address, &certificate);
     let directory = tempfile::tempdir().unwrap();
     let [ca_path, credentials_path] =
         ["ca.pem", "credentials"].map(|name| directory.path().join(name));
@@ -74,7 +79,7 @@ async fn trusts_a_self_signed_certificate_only_from_the_current_ca_file() {
     std::fs::write(&ca_path, SelfSigned::generate().certificate_pem).unwrap();
     let store = open_store(&url);
     assert_read_error(&store, "UnknownIssuer").await;
-    std::fs::write(&ca_path, certificate_pem).unwrap();
+    std::fs::write(&ca_path, certificate.certificate_pem).unwrap();
     assert_eq!(store.check_conditions().await, Ok(()));
 }
 

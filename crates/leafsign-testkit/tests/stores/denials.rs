@@ -19,7 +19,7 @@ async fn distinguishes_a_denial_from_a_missing_database() {
         ("passfile=$/passwords&user=dropped", true),
         ("passfile=$/passwords&sslmode=disable", true),
         ("passfile=$/passwords&sslrootcert=system", true),
-        ("passfile=$/passwords&sslrootcert=$/absent.crt", true),
+        ("passfile=$/passwords&sslmode=verify-ca&sslrootcert=$/absent.crt", true),
         ("passfile=$/passwords&dbname=absent", false),
     ] {
         let query = query.replace('$', server.get_path("").to_str().unwrap());

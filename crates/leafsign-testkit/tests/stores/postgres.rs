@@ -3,6 +3,7 @@
 use leafsign_store::ObjectName;
 use leafsign_testkit::cluster::wait_until;
 use leafsign_testkit::firewall::Firewall;
+use leafsign_testkit::pgbouncer::PgBouncer;
 use leafsign_testkit::postgres::{PASSWORD, PostgresServer};
 use leafsign_testkit::self_signed::SelfSigned;
 
@@ -189,4 +190,23 @@ async fn cached_copy_does_not_hide_damage_to_the_record() {
     let damage_record =
         || _ = server.run_sql("store", &["UPDATE leafsign_objects SET bytes = 'damage'"]);
     contract::check_damaged_record(&server.create_store("store"), damage_record).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn meets_the_contract_behind_pgbouncer_in_transaction_mode() {
+    let server = PostgresServer::start();
+    let url = server.create_store("store");
+    let pooler = PgBouncer::start(&server);
+    let url = pooler.redirect_url(&server, &url);
+    let empty_store = || server.run_sql("store", &["TRUNCATE leafsign_objects"]);
+    contract::check_concurrent_probes(&url).await;
+    contract::check_concurrent_writers(&url, 50).await;
+    empty_store();
+    contract::check_compare_and_swap(&url).await;
+
+    // The pooler keeps a client's connection while it replaces the server's.
+    let store = open_store(&url);
+    store.read(HEAD).await.unwrap();
+    server.reload_setting("fsync", "off");
+    assert_read_error(&store, "fsync is off").await;
 }
