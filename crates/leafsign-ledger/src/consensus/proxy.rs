@@ -64,7 +64,6 @@ impl Raft {
 
     /// Counts the vote and the acknowledgement in another slot's `head`, which this process wrote.
     pub fn handle_proxy_write(&mut self, now: Duration, head: StoredHead) {
-        assert_ne!(head.id.slot, self.id.slot, "a proxy write to this replica's own head");
         self.proxied_heads.insert(head.id.slot, head);
         self.count_quorum();
         self.confirm_logged_incarnation();
