@@ -4,10 +4,10 @@
 
 use leafsign_ledger::reservations::ObjectName;
 use leafsign_protocol::mutants::Mutant;
-use leafsign_protocol::operator::{RestoreRequest, StoresAssertion};
+use leafsign_protocol::operator::{OperatorRequest, RestoreRequest, StoresAssertion};
 use leafsign_protocol::{Appended, ErrorCode};
 use leafsign_testkit::simulator::{
-    Answer, Fault, MAIN_KEY, NodeId, Property, SecondCluster, Settings, World,
+    Answer, CopySource, Cut, Fault, MAIN_KEY, NodeId, Property, SecondCluster, Settings, World,
     create_refill_request, run_scenario,
 };
 
@@ -273,6 +273,34 @@ fn repeats_an_interrupted_recovery_with_its_number() {
         });
         assert_eq!(report.violation, None, "delay_ms {delay_ms}");
     }
+}
+
+/// A second cluster repeats the command, and its claims arrive after the first run has signed.
+#[test]
+fn late_claim_of_a_repeated_recovery_lowers_no_ceiling() {
+    assert_passes(&create_settings(), |world| {
+        lose_everything(world, 0)?;
+        let request = create_request(world, 1);
+        let (slot, plan) = world.prepare_restore(request.clone())?.expect("the number is new");
+        crate::rollbacks::start_drill(world, CopySource::Backup(0));
+        wait_for_seal(world)?;
+        world.run_for(3000)?;
+        // The copies have read the stores, and their next requests are held.
+        let copies = Vec::from_iter(world.list_slots().into_iter().map(NodeId::ReplicaCopy));
+        world.start_restore_on_every_replica(request);
+        world.run_for(10)?;
+        cut_links(world, copies, world.list_stores(), Cut::Hold, 1500);
+        world.operate_copies(false);
+        world
+            .call_replica(slot, OperatorRequest::CommitRestore { epoch: plan.epoch })?
+            .expect("no claim has arrived");
+        assert!(try_sign_within(world, 1000)?, "the first run does not sign");
+        world.run_for(6000)?;
+        world.end_faults();
+        replace_disks(world, 0, 0)?;
+        restore_on_intact_stores(world)?.expect("no store was lost");
+        Ok(())
+    });
 }
 
 #[test]

@@ -302,13 +302,17 @@ pub fn restore_on_intact_stores(world: &mut World) -> Outcome<Result<RecoveryPla
     world.recover_restored(RestoreRequest { stores: StoresAssertion::Intact, ..Default::default() })
 }
 
-/// Erases every node, starts the replicas on `store_set` with `backup`, and waits for the seal.
+/// Erases every node, starts the replicas on `store_set` with `backup`, and waits for a seal.
+///
+/// A store that is unreachable stays so. The replicas report no seal while they need such a store.
 pub fn replace_disks(world: &mut World, store_set: usize, backup: usize) -> Outcome {
-    drop_frames_in_flight(world)?;
+    cut_links(world, world.list_nodes(), world.list_nodes(), Cut::Drop, 20);
+    world.run_for(20)?;
     world.configure_stores(store_set);
     world.inject_fault(Fault::EraseDisks(world.list_nodes()));
     world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup });
-    wait_for_seal(world).map(drop)
+    world.run_for(100)?;
+    world.run_until(8000, |world| world.find_seal().is_some()).map(drop)
 }
 
 pub fn recover_nothing_lost(world: &mut World) -> Outcome {

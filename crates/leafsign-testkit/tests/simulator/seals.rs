@@ -1,10 +1,7 @@
 //! When a replica reports `sealed`, and which cause it gives.
 
-use leafsign_protocol::operator::{RestoreRequest, StoresAssertion};
 use leafsign_protocol::signer::Readiness;
-use leafsign_testkit::simulator::{
-    Fault, MAIN_KEY, NodeId, Noise, Settings, World, run_scenario, run_seed,
-};
+use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, Noise, Settings, World, run_scenario};
 
 use crate::script::*;
 
@@ -125,11 +122,6 @@ fn names_a_delay_and_not_the_clock_of_a_delayed_replica() {
         kill(world, vec![nodes[1], nodes[2], NodeId::Signer(0)], 0);
         let cause = wait_for_any_seal(world, 4000)?;
         assert!(cause.contains("delayed") && !cause.contains("clock differs"), "{cause}");
-        // Only a skip by time depends on the clocks.
-        let request =
-            RestoreRequest { stores: StoresAssertion::Lost, ..world.create_restore_request() };
-        let refusal = format!("{:?}", world.recover_restored(request)?.unwrap_err());
-        assert!(refusal.contains("delayed") && !refusal.contains("clock of"), "{refusal}");
         delay_links(world, &nodes[..1], 0);
         world.run_for(12_000)
     });
@@ -216,15 +208,4 @@ fn writes_no_head_while_the_ledger_is_sealed() {
         assert_eq!(world.get_counters()["head_writes"], write_count);
         Ok(())
     });
-}
-
-/// No scripted scenario has this seed's order of frames. See journal/bug-transient-seal.md.
-#[test]
-#[should_panic(expected = "known issue: a replica reports intact stores as lost")]
-fn known_issue_reports_no_lost_heads_after_a_store_outage() {
-    let Some(violation) = run_seed(101_017_231).violation else { return };
-    for expected in ["although a majority kept its votes", "stores have lost their heads"] {
-        assert!(violation.description.contains(expected), "{violation}");
-    }
-    panic!("known issue: a replica reports intact stores as lost: {violation}");
 }

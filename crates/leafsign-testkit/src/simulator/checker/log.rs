@@ -286,6 +286,7 @@ impl Checker {
             leases.filter(|(other, it)| get_generation(*other) <= generation && it.end > bound);
         let leased_end = self
             .find_unexplained_conflict(mark, leases.map(|(other, it)| (*other, it.end)).collect());
+        let has_sectors = self.has_accepted_sectors(mark, public_key);
         let key = self.keys.get_mut(public_key).expect("a key's creation was logged");
         let (name, sector, capacity) =
             (&key.name, key.get_sector(generation), key.params.capacity());
@@ -296,7 +297,7 @@ impl Checker {
                 "a cold start resumes key {name} at leaf {bound}, but leaves below {used_end} may be used"
             )
         })?;
-        if key.is_from_version_4 && generation > 0 && bound == capacity {
+        if !has_sectors && generation > 0 && bound == capacity {
             self.count_event("keys_without_sectors");
             return Ok(());
         }
@@ -318,6 +319,18 @@ impl Checker {
                 "a cold start costs key {name} {lost_count} unused leaves, more than {max_count}"
             )
         })
+    }
+
+    /// Returns whether the key was created with sectors, or the history of `last` has accepted some.
+    fn has_accepted_sectors(&self, last: Mark, public_key: &Bytes) -> bool {
+        let public_keys = &self.history.get_outline(last).public_keys;
+        let mut decisions = self.history.list_decisions_backward(last);
+        !self.keys[public_key].is_from_version_4
+            || decisions.any(|(_, decision)| {
+                matches!(decision, Decision::SetSectors(keys) if keys.iter().any(|(index, state)| {
+                    state.is_accepted() && public_keys[index.0 as usize] == public_key
+                }))
+            })
     }
 
     fn get_key(&mut self, mark: Mark, key_index: KeyIndex) -> &mut KeyRecord {

@@ -19,7 +19,7 @@ type Records = BTreeMap<usize, Arc<Record>>;
 #[derive(Default)]
 pub struct StoreContents {
     records: Records,
-    /// By generation, move and set, the last write to each store, even if it was emptied or reused since.
+    /// By generation, move and set, the highest ceilings in each store, even if it was emptied or reused since.
     written_records: BTreeMap<(u8, u64, BTreeSet<u64>), Records>,
     heads: BTreeMap<(usize, Slot), Head>,
     /// The last value of each ID, also while it is in transfer or lost.
@@ -251,7 +251,11 @@ impl Checker {
         self.count_event("record_writes");
         tracing::debug!(owner = %record.owner, record.set_number, ?record.successor_urls, ?record.keys);
         let set = (record.owner.get_generation(), record.set_number, record.store_ids.clone());
-        self.stores.written_records.entry(set).or_default().insert(store_index, record.clone());
+        let written = self.stores.written_records.entry(set).or_default();
+        // A duplicated request can bring back an earlier record.
+        let mut merged = Record::clone(&record);
+        merged.merge_keys(written.get(&store_index).into_iter().flat_map(|it| it.keys.clone()));
+        written.insert(store_index, merged.into());
         let Some(earlier) = self.stores.records.insert(store_index, record.clone()) else {
             return Ok(());
         };
