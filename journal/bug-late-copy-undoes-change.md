@@ -71,7 +71,7 @@ Its default stays open (`known_issue_release_0_3_refuses_the_retry_of_a_default_
 ## What no signer can fix
 
 Take two histories. In one, a proxy holds an attempt to sign, its retry gets 409, an admin unfreezes the key, and the proxy delivers the attempt.
-In the other, the first attempt is lost, and the caller sends the same bytes again after the unfreeze. The signer reads the same in both, and must sign in the second, since a refused ID may be used again.
+In the other, the first attempt is lost, and the caller sends the same bytes again after the unfreeze. The signer reads the same in both, and must sign in the second, since a refused ID may be used again (`shows_limit_of_an_attempt_that_arrives_after_its_retry_was_refused`).
 
 A start time in each attempt, as for changes, was rejected: it would make signing depend on clocks or on another round trip, would expire long uploads, and would not help a caller that starts a new call.
 Instead the client library, which knows that an attempt is unanswered, reports an unknown outcome (`reports_an_unknown_outcome_only_while_an_attempt_is_unanswered`).
@@ -100,5 +100,5 @@ A model-made test of wrong clocks ran two regions six minutes ahead. After the c
 It now keeps the start times modulo 32 of each removed minute, and refuses only those. `/v1/time` reports the first residue that is free, so it can be up to 63 ms further ahead
 (`accepts_new_calls_and_no_copies_when_a_corrected_clock_reaches_removed_minutes`).
 
-The list still has 1,024 minutes, and refuses every earlier one (`known_issue_accepts_new_calls_after_clocks_were_a_day_ahead_for_a_day`). Without that bound, the state would grow for ever.
-Calls that do not take their time from `/v1/time` can use all 32 residues of a minute (`known_issue_accepts_new_calls_in_a_repeated_minute_with_arbitrary_start_times`).
+That list had 1,024 minutes, and refused every earlier one. Calls that did not take their time from `/v1/time` could use all 32 residues of a minute.
+Cluster version 5 replaces it with [a clock that never goes back](call-clock.md).

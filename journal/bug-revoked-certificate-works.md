@@ -27,8 +27,7 @@ More gaps were closed later:
 | That check covered only the first 4,096 tokens (found by reading). | A new leader keeps all requests queued until its scan has finished. Once a certificate is revoked, each election costs one entry per 4,096 admin tokens. | `new_leader_answers_no_request_before_every_token_of_a_certificate_is_revoked` |
 | A signer with old files trusted a revoked replica for ever. | A heartbeat's reply carries the log's revocations, once per connection and change. The signer saves them. | `signer_refuses_a_replica_that_only_the_ledger_has_revoked` |
 
-**What remains.** A node with old files that reaches only a revoked one reads the same bytes as if nothing were revoked, so it cannot refuse.
-Before cluster version 4, only the leader's and the receiving replica's files count. Revocation by name takes the operator's clock as correct for certificates that the authority has forgotten.
+**What remains.** Before cluster version 4, only the leader's and the receiving replica's files count. Revocation by name takes the operator's clock as correct for certificates that the authority has forgotten.
 The bootstrap's token is permanent, as the manual of 0.3.0 says.
 
 **Cost.** About 42 bytes for each forwarded batch, and a lookup for each frame of a signer; neither was measured. Revocations stay in the state for ever, at 41 bytes each.
@@ -46,3 +45,26 @@ The tests are `accepts_an_operator_that_release_0_3_issued_after_a_revocation`, 
 
 **What remains.** The request and the tokens of 0.3.0 have only the random serial number, which a forgotten, revoked certificate could have too, so both are still refused
 (`known_issue_accepts_a_later_operator_of_release_0_3_before_version_4`, `known_issue_keeps_an_admin_token_that_release_0_3_created_after_a_revocation`).
+
+## A starting signer trusted a revoked replica
+
+A signer with old files used the first replica that called itself ready. A revoked one thereby got the hashes of the callers' tokens, and decided what the signer answered.
+This journal had called that unavoidable, since the signer reads the same bytes as if nothing were revoked. It can wait instead.
+
+| option | result |
+|---|---|
+| Wait for every replica | Rejected: no signer could start with a region down. |
+| Wait for a majority that is *ready* | Rejected: the ledger serves with a voter that is still catching up, and that one is not ready. |
+| Wait for any reply from a majority | Kept. The revoked replica takes no part in the commit of its revocation, so the other replicas of a majority include one that has logged it. |
+
+The first reply on a connection already carried the revocations in 0.4.0, so the rule needs no new message. It applies again after a clock gap, since a memory snapshot has old revocations too.
+
+The rule alone was not enough. TLS took new revocations from a thread that polls, and a connection noticed them at its own next poll. The reply that completed the majority would have made the signer use the revoked replica until then.
+So the signer now closes that link, and drops its frames, before it counts the reply.
+
+**Cost.** A session opens after the round trip to the second nearest replica instead of the nearest. A signer that reaches only one replica does not start to serve, although that replica may have a majority.
+
+**What remains.** A running signer that reaches only the revoked replica keeps using it. A replica on an old disk counts, although it may lack the revocation.
+Revocations are not signed, so a revoked replica that answers first can make the signer refuse the others. That stops the signer, and gives the replica no request.
+
+**Tests.** `signer_refuses_a_revoked_replica_before_it_reaches_another` puts a stub that calls itself ready in the revoked replica's place. The signer's `startup.rs` has the rule itself.

@@ -1,5 +1,7 @@
 //! Key, team and token requests. The status types are also the JSON of the HTTP API.
 
+mod layouts;
+
 use std::collections::BTreeMap;
 
 use leafsign_lms::KeyParams;
@@ -86,6 +88,15 @@ pub enum AdminRequest {
 }
 
 impl AdminRequest {
+    /// Returns the cluster version from which every replica decodes this request.
+    pub fn get_min_cluster_version(&self) -> u32 {
+        match self {
+            Self::CreateKey(spec) if spec.has_added_fields() => 5,
+            Self::UpdateKey { update, .. } if update.has_added_fields() => 5,
+            _ => 0,
+        }
+    }
+
     /// Returns whether the leader decides it. A key's creation first passes a barrier, like a read.
     pub fn is_change(&self) -> bool {
         match self {
@@ -125,6 +136,17 @@ pub enum AdminReply {
     LoginRules(Vec<LoginRule>),
 }
 
+impl AdminReply {
+    /// Resets the fields that a signer of wire version 5 cannot decode.
+    pub fn clear_added_fields(&mut self) {
+        match self {
+            Self::Key(status) => status.clear_added_fields(),
+            Self::Keys(page) => page.keys.iter_mut().for_each(KeyStatus::clear_added_fields),
+            _ => {}
+        }
+    }
+}
+
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
 pub struct PageRequest {
     /// [`Page::next`] of the previous page.
@@ -142,22 +164,28 @@ pub struct Page<T> {
 
 /// The properties of a new key.
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct KeySpec {
     pub name: String,
     pub params: KeyParams,
     pub max_rate: Option<u64>,
     pub profile: Option<DeviceProfile>,
     pub held_leaves: Option<u64>,
+    pub recovery_leaves: Option<u64>,
 }
 
 /// Changes to a key; absent fields stay as they are.
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
+#[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct KeyUpdate {
     /// The device that verifies; it must accept the key's parameters.
     pub profile: Option<DeviceProfile>,
     /// The last leaves, which sign nothing; 0 releases them all.
     pub held_leaves: Option<u64>,
+    /// Leaves per second. It also sets the `burst`.
+    // Release 0.4.0 refuses an unknown field, even if it is null.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_rate: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -170,6 +198,7 @@ pub enum KeyState {
 
 /// A key and its leaf counters: `capacity = spent + skipped + leased + remaining`.
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct KeyStatus {
     pub name: String,
     /// Levels, top first, such as `h15w8/h15w8`.
@@ -218,6 +247,9 @@ pub struct KeyStatus {
     /// New requests are refused once `leased + remaining` has fallen to this.
     #[serde(default)]
     pub held_leaves: u64,
+    /// The part of `leased` that is set aside for later generations.
+    #[serde(default)]
+    pub recovery_leaves: u64,
 }
 
 /// Keys in name order.

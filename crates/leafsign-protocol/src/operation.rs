@@ -34,9 +34,14 @@ impl CallIdentity {
     /// Returns the call's operation ID. Calls with another `request` get another one, even if their
     /// caller repeats the nonce.
     pub fn derive_operation_id(&self, request: &impl Serialize) -> u128 {
-        let prefix = TAG << TIME_BITS | u128::from(self.started_at_ms.min(MAX_TIME_MS));
-        prefix << u64::BITS | derive_id(&(&self.nonce, request)) >> u64::BITS
+        replace_start_time(derive_id(&(&self.nonce, request)) >> u64::BITS, self.started_at_ms)
     }
+}
+
+/// Returns the ID that the call with `operation_id` has if it starts at `started_at_ms`.
+pub fn replace_start_time(operation_id: u128, started_at_ms: u64) -> u128 {
+    let prefix = TAG << TIME_BITS | u128::from(started_at_ms.min(MAX_TIME_MS));
+    prefix << u64::BITS | u128::from(operation_id as u64)
 }
 
 /// Returns the `started_at_ms` of `operation_id`, or `None` for an ID of an earlier release.

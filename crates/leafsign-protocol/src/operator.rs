@@ -350,6 +350,9 @@ pub struct ReplicaStatus {
     /// `None` if the archive needs no verification, or has finished it.
     #[serde(default)]
     pub archive_verification: Appended<Option<ArchiveVerification>>,
+    /// One for each of `signers`, in that order. Empty from wire version 5.
+    #[serde(default)]
+    pub signer_instances: Appended<Vec<SignerInstance>>,
 }
 
 /// A replica's verification of the archive's records from before cluster version 4.
@@ -478,6 +481,16 @@ impl StoreState {
             Self::Unavailable => "unavailable",
         }
     }
+}
+
+/// The process of one [`SignerStatus`]. Several can share a name and a certificate.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SignerInstance {
+    pub session_id: crate::SessionId,
+    /// Of its HTTPS API. `None` if it is not connected, or runs release 0.4.0.
+    pub address: Option<std::net::SocketAddr>,
+    /// Whether the replica refuses it for an unauthenticated mark that the history lacks.
+    pub has_missing_mark: bool,
 }
 
 /// A signer that a replica hears, or that has an open session.

@@ -1,6 +1,7 @@
 //! Messages between a signer and the replicas. None is lost unless its link resets.
 
 use std::fmt;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -76,6 +77,17 @@ pub enum ShortcutRole {
     Follower,
 }
 
+/// An HMAC of a committed mark, under a key that only the replicas have.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct MarkTag(pub [u8; 16]);
+
+/// A mark that a replica has given a signer, which no signer can invent.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct TaggedMark {
+    pub mark: Mark,
+    pub tag: MarkTag,
+}
+
 /// What a signer knows about the ledger's history.
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
 pub struct SignerEvidence {
@@ -104,9 +116,19 @@ pub struct SignerHeartbeat {
     pub release: CompactString,
     /// Whether the ledger has opened a session for it since its start and its last clock gap (S7).
     pub has_continuous_uptime: Appended<bool>,
+    /// `None` from wire version 5.
+    pub details: Appended<Option<HeartbeatDetails>>,
 }
 
-/// A command for the log, with the sender's mark. A history that lacks the mark seals itself.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HeartbeatDetails {
+    /// The highest mark that came with a tag. It is below the evidence's if that one came without.
+    pub tagged_mark: Option<TaggedMark>,
+    /// Of the signer's HTTPS API. It tells apart the processes that share a certificate.
+    pub address: Option<SocketAddr>,
+}
+
+/// A command for the log, with the sender's mark. A history that lacks the mark drops the command.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submission {
     pub mark: Option<Mark>,
@@ -192,6 +214,8 @@ pub enum ReplicaMessage {
         sequence: u64,
         mark: Mark,
         outcome: Outcome,
+        /// `None` from wire version 5.
+        mark_tag: Appended<Option<MarkTag>>,
     },
     /// This copy of the submission had no effect, or an unknown one. Submit it again.
     Declined {
@@ -238,6 +262,16 @@ pub struct HeartbeatReply {
     pub ledger_time_ms: Appended<Option<u64>>,
     /// Those of the log, one element per authority. Empty if this connection has had them.
     pub revocations: Appended<Vec<RevokedCertificates>>,
+    /// `None` from wire version 5.
+    pub details: Appended<Option<ReplyDetails>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ReplyDetails {
+    /// Of the replica's applied state.
+    pub cluster_version: u32,
+    /// Of the reply's `mark`.
+    pub mark_tag: Option<MarkTag>,
 }
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
@@ -387,7 +421,8 @@ mod frame_tests {
     fn recognizes_an_admin_reply_by_its_head() {
         let is_admin_reply = |outcome| {
             let mark = Mark { position: Default::default(), hash: [4; 16] };
-            let message = ReplicaMessage::Applied { sequence: 4, mark, outcome };
+            let message =
+                ReplicaMessage::Applied { sequence: 4, mark, outcome, mark_tag: Appended(None) };
             ReplicaFrame::is_admin_reply(&crate::encode(&ReplicaFrame { wall_time_ms: 1, message }))
         };
         assert!(is_admin_reply(Outcome::Admin {

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::io;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -15,7 +16,7 @@ use leafsign_protocol::admin::{AdminReply, AdminRequest};
 use leafsign_protocol::http::Problem;
 use leafsign_protocol::operation::CallIdentity;
 use leafsign_protocol::operator::RevokedCertificates;
-use leafsign_protocol::signer::{ReplicaFrame, ReplicaMessage, SignRequest};
+use leafsign_protocol::signer::{ReplicaFrame, ReplicaMessage, SignRequest, SignerMessage};
 use leafsign_protocol::{SessionId, Slot, TokenHash};
 use leafsign_transport::{Credentials, Link};
 use parking_lot::Mutex;
@@ -44,6 +45,8 @@ const MAX_INLINE_REPLY_BYTES: usize = 4 << 10;
 pub(crate) struct Engine {
     state: Mutex<State>,
     credentials: Arc<Credentials>,
+    /// Of the HTTPS API.
+    listen_address: SocketAddr,
     pub links: Vec<Link>,
     pub pool: Pool<SignTask>,
     pub polls: PollQueue,
@@ -96,6 +99,7 @@ impl Engine {
     /// Connects to the replicas, and starts the pool's threads and the timer.
     pub fn start(
         config: &SignerConfig,
+        listen_address: SocketAddr,
         credentials: &Arc<Credentials>,
         saved: SavedState,
     ) -> io::Result<Arc<Self>> {
@@ -124,6 +128,7 @@ impl Engine {
             };
             Self {
                 credentials: credentials.clone(),
+                listen_address,
                 state: State {
                     core,
                     callers: HashMap::new(),
@@ -292,6 +297,14 @@ impl Engine {
         }
     }
 
+    /// Returns the API's address, with the IP address of `link` if the API listens on all of them.
+    fn find_address(&self, link: &Link) -> Option<SocketAddr> {
+        match self.listen_address.ip().is_unspecified() {
+            true => Some(SocketAddr::new(link.get_local_ip()?, self.listen_address.port())),
+            false => Some(self.listen_address),
+        }
+    }
+
     fn clone_handle(&self) -> Arc<Self> {
         self.this.upgrade().expect("self is alive")
     }
@@ -300,9 +313,12 @@ impl Engine {
     /// A reply to a caller that has gone is dropped.
     fn perform_action(&self, action: Action, caller: Option<Caller>) -> Option<SignTask> {
         match (action, caller) {
-            (Action::Send { slot, message }, _) => {
-                self.links[usize::from(slot.0)]
-                    .send(leafsign_protocol::encode(&message), message.get_priority());
+            (Action::Send { slot, mut message }, _) => {
+                let link = &self.links[usize::from(slot.0)];
+                if let SignerMessage::Heartbeat(heartbeat) = &mut message {
+                    heartbeat.details.0.get_or_insert_default().address = self.find_address(link);
+                }
+                link.send(leafsign_protocol::encode(&message), message.get_priority());
             }
             (Action::Run { job, priority }, _) => {
                 let (engine, cost) = (self.clone_handle(), job.estimate_cost());

@@ -48,8 +48,10 @@ async fn serve(
     let termination = wait_for_termination();
     let listener = bind_https_listener(&config.listen)
         .map_err(|cause| SignerError::Listen { field: "listen", cause })?;
+    let address =
+        listener.local_addr().map_err(|cause| SignerError::Listen { field: "listen", cause })?;
     let mut state_file = StateFile::open(&config.data_dir, credentials.get_authority_key());
-    let engine = Engine::start(&config, &credentials, state_file.get_state())
+    let engine = Engine::start(&config, address, &credentials, state_file.get_state())
         .map_err(SignerError::Thread)?;
     let (follower, config_path) = (engine.clone(), config_path.to_owned());
     tokio::spawn(async move {

@@ -106,6 +106,10 @@ impl Connection {
         poll_fn(|context| self.streams[0].1.poll_input(context)).await
     }
 
+    pub fn get_local_ip(&self) -> Option<std::net::IpAddr> {
+        Some(self.streams[0].1.tls.get_ref().0.local_addr().ok()?.ip())
+    }
+
     pub fn get_peer_certificate(&self) -> &CertificateDer<'static> {
         let certificates = self.streams[0].1.tls.get_ref().1.peer_certificates();
         &certificates.expect("links use mutual TLS")[0]

@@ -53,6 +53,7 @@ struct Shared {
     certificate: Mutex<Option<CertificateInfo>>,
     /// Whether that certificate is revoked, so that the connection's remaining frames are dropped.
     is_revoked: AtomicBool,
+    local_ip: Mutex<Option<IpAddr>>,
     last_error: Mutex<Option<String>>,
 }
 
@@ -84,6 +85,7 @@ impl Link {
             queue: Mutex::default(),
             certificate: Mutex::default(),
             is_revoked: AtomicBool::new(false),
+            local_ip: Mutex::default(),
             last_error: Mutex::default(),
         });
         let task =
@@ -129,6 +131,11 @@ impl Link {
     /// Returns the negotiated wire version, or `None` while the link is down.
     pub fn get_wire_version(&self) -> Option<u32> {
         Some(self.get_status()?.wire_version)
+    }
+
+    /// Returns this machine's address on the latest connection.
+    pub fn get_local_ip(&self) -> Option<IpAddr> {
+        *self.shared.local_ip.lock()
     }
 
     /// Returns the slot of the replica at the other end.
@@ -178,6 +185,7 @@ impl Shared {
                 None => self.dial_until_connected().await,
             };
             let queue = connection.create_queue(&self.credentials, number);
+            *self.local_ip.lock() = connection.get_local_ip();
             *self.certificate.lock() =
                 CertificateInfo::parse(connection.get_peer_certificate()).ok();
             *self.queue.lock() = Some(queue.clone());

@@ -42,7 +42,7 @@ pub enum Action {
     Freeze { name: String },
     /// Let a frozen key sign again
     Unfreeze { name: String },
-    /// Set a key's profile, or how many of its last leaves are held back
+    /// Set a key's profile, its rate, or how many of its last leaves are held back
     #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
     Update {
         name: String,
@@ -53,6 +53,9 @@ pub enum Action {
         /// The last leaves, which sign nothing until `key release`
         #[arg(long, value_name = "N", group = "change")]
         held_leaves: Option<u64>,
+        /// Leaves per second; the burst becomes 10 seconds of that, and at least 1024
+        #[arg(long, value_name = "N", group = "change")]
+        max_rate: Option<u64>,
     },
     /// Let a key sign with the leaves that it holds back for the rollover update
     Release {
@@ -73,8 +76,7 @@ pub struct CreateArgs {
     /// sha256, sha256-192, shake256 or shake256-192 [default: sha256]
     #[arg(long)]
     hash: Option<HashFamily>,
-    /// Leaves per second, fixed for the key's life; a restore with --stores-lost skips this many for
-    /// each second of the backup's age [default: capacity / 40000, at least 1]
+    /// Leaves per second; `key update` changes it [default: capacity / 40000, at least 1]
     #[arg(long, value_name = "N")]
     max_rate: Option<u64>,
     /// Use the parameters that a device's verifier accepts, and its formats in `sign` and `key public`
@@ -133,8 +135,8 @@ pub async fn run(
             print_result(options, &client.get_key(&name).await?, format_status)
         }
         Action::Public(args) => write_public_key(client, args, options).await,
-        Action::Update { name, profile, held_leaves } => {
-            let update = KeyUpdate { profile: profile.map(Into::into), held_leaves };
+        Action::Update { name, profile, held_leaves, max_rate } => {
+            let update = KeyUpdate { profile: profile.map(Into::into), held_leaves, max_rate };
             print_result(options, &client.update_key(&name, &update).await?, format_status)
         }
         Action::Release { name, keep } => {

@@ -209,6 +209,8 @@ pub fn decode_state(bytes: &[u8], version: u32) -> Result<LedgerState, DecodeErr
         revocations: version_4.revocations,
         expiry_time_ms: version_4.expiry_time_ms,
         operations: version_4.operations,
+        call_clock: Default::default(),
+        full_since_index: None,
         recent_operations: version_2.recent_operations,
         last_refusal_index: version_4.last_refusal_index,
         audit_head: version_2.audit_head,

@@ -39,6 +39,7 @@ impl Replica {
                 self.with_leader(actions, |leader, context| {
                     leader.handle_lookups(context, round, batches, &lookups)
                 });
+                self.send_unlogged_refusals(actions);
             }
             Completion::Snapshot(snapshot) => self.handle_snapshot(&snapshot, actions),
             Completion::MarkChecked { mark, is_contained } => {

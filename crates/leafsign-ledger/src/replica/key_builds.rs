@@ -197,6 +197,7 @@ mod tests {
             max_rate: None,
             profile: None,
             held_leaves: None,
+            recovery_leaves: None,
         };
         builds.insert(now, waiter, 7, TokenHash::from_token("token"), spec);
     }

@@ -58,6 +58,10 @@ pub enum PeerMessage {
         sequence: u64,
         request: super::maintenance::PrefixRequest,
     },
+    /// The leader refuses this proposal of the receiver without an entry. Since cluster version 5.
+    LedgerFull {
+        counter: u64,
+    },
 }
 
 /// The content of a variant that only keeps the indexes of the later ones. Decoding it fails.

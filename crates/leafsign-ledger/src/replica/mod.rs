@@ -43,6 +43,7 @@ mod request_routing;
 mod requests;
 mod revocation_routing;
 mod seal_cause;
+mod signer_evidence;
 mod signer_routing;
 mod signers;
 mod single_rollback;

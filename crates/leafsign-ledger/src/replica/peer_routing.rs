@@ -66,6 +66,7 @@ impl Replica {
             PeerMessage::Checked { mark, refusal_hash } => {
                 self.replies.record_peer_check(from, mark, refusal_hash)
             }
+            PeerMessage::LedgerFull { counter } => self.refuse_on_full_ledger(counter, actions),
             PeerMessage::DiscardHistory { kept } => self.discard_history(kept, actions),
             PeerMessage::CopyRequest(frame) => {
                 self.handle_operator_frame(Address::Replica(from), None, frame, actions)

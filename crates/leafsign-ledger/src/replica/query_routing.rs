@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_protocol::admin::AdminRequest;
-use leafsign_protocol::signer::{Outcome, ReplicaMessage};
+use leafsign_protocol::signer::{Outcome, ReplicaMessage, TaggedMark};
 use leafsign_protocol::{Appended, ConnectionId, Mark, Refusal};
 
 use super::job_queues::WaitingQuery;
@@ -47,7 +47,10 @@ impl Replica {
             match event {
                 QueryEvent::TimedOut(query) => self.defer_submission(query.waiter, actions),
                 QueryEvent::Start(WaitingQuery { waiter, mark, query }) => {
-                    let job = Job::answer_query(waiter, mark, self.now.wall_time_ms, *query);
+                    let tag = self.config.key_encryption_key.compute_mark_tag(&mark);
+                    let is_old = self.signers.has_wire_version_5(waiter.connection);
+                    let (mark, wall_time_ms) = (TaggedMark { mark, tag }, self.now.wall_time_ms);
+                    let job = Job::answer_query(waiter, is_old, mark, wall_time_ms, *query);
                     assert!(self.start_job(job, actions), "{queue_kind:?} has an idle thread");
                 }
             }

@@ -438,10 +438,6 @@ impl Replica {
         let signers = Vec::from_iter(
             self.signers.list_connected().filter(|signer| signer.clock_offset_ms.is_none()),
         );
-        let has_served = |signer: &&super::signers::Connection| {
-            signer.has_continuous_uptime
-                || self.summary.sessions.find(signer.evidence.session_id).is_some()
-        };
         let highest_commit = marks.iter().map(|mark| mark.position).max();
         let has_comparable_heads =
             header.has_heads() && highest_commit.is_some_and(|it| it.term.epoch == log_epoch);
@@ -460,7 +456,7 @@ impl Replica {
             observed,
             has_continuous_uptime: self.gate.has_continuous_uptime()
                 || self.peers.list_statuses(now).any(|status| status.disk.has_continuous_uptime)
-                || signers.iter().any(has_served),
+                || signers.iter().any(|signer| signer.has_continuous_uptime),
             participants,
             loss: loss.or(later_restore.map(Loss::LaterEpoch)),
             commit_count,

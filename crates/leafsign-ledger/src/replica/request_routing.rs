@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_protocol::operator::{OperatorError, OperatorReply};
-use leafsign_protocol::signer::{ReplicaMessage, SignerCommand};
-use leafsign_protocol::{Appended, Mark};
+use leafsign_protocol::signer::{Outcome, ReplicaMessage, SignResult, SignerCommand};
+use leafsign_protocol::{Appended, Mark, Priority, Refusal};
 
 use super::messages::{PeerMessage, Request};
 use super::requests::{
     Content, Forward, PendingProposal, Proposer, Recipient, WaitingReply, match_reply,
 };
 use super::{Action, Replica};
-use crate::state::{Answer, Reply};
+use crate::state::{Answer, Origin, Reply};
 use crate::work::{Snapshot, Waiter};
 
 impl Replica {
@@ -99,6 +99,41 @@ impl Replica {
         });
     }
 
+    pub(super) fn send_unlogged_refusals(&mut self, actions: &mut Vec<Action>) {
+        let origins = self.get_leader().map(|leader| leader.take_unlogged_refusals());
+        for Origin { slot, counter } in origins.unwrap_or_default() {
+            match slot == self.config.slot {
+                true => self.refuse_on_full_ledger(counter, actions),
+                false => self.send_to_peer(
+                    slot,
+                    Priority::Log,
+                    PeerMessage::LedgerFull { counter },
+                    actions,
+                ),
+            }
+        }
+    }
+
+    /// Answers a batch to sign without an entry. The refusal is a 503, so a stale one breaks no promise.
+    pub(super) fn refuse_on_full_ledger(&mut self, counter: u64, actions: &mut Vec<Action>) {
+        let Some(pending) = self.proposals.remove_proposal(counter) else { return };
+        let (Proposer::Signer(waiter, _), Some(requests), Some(mark)) =
+            (&pending.proposer, pending.request.get_sign_requests(), self.summary.mark)
+        else {
+            return self.decline_proposal(pending.proposer, actions);
+        };
+        let results = requests.iter().map(|request| SignResult {
+            request: request.clone(),
+            result: Err(Refusal::LedgerFull),
+        });
+        let outcome = Outcome::Signed {
+            results: results.collect(),
+            leases: Vec::new(),
+            has_other_copies: pending.copy_count > 1,
+        };
+        self.send_reply(*waiter, mark, pending.deadline, Content::Outcome(outcome), actions);
+    }
+
     /// Returns the build's latest submission. Other signers submit theirs again, and find the key.
     fn end_key_build(
         &mut self,
@@ -150,7 +185,7 @@ impl Replica {
         match content {
             Content::Outcome(outcome) => self.send_to_signer(
                 waiter.connection,
-                ReplicaMessage::Applied { sequence: waiter.sequence, mark, outcome },
+                self.create_applied_message(waiter.sequence, mark, outcome),
                 actions,
             ),
             Content::Query(query) => self.enqueue_query(waiter, mark, deadline, query, actions),

@@ -3,17 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use leafsign_protocol::operator::CertificateId;
+use leafsign_protocol::operator::{CertificateId, SignerInstance};
 use leafsign_protocol::signer::{
-    CONGESTION_DELAY, HeartbeatReply, Readiness, ReplicaFrame, ReplicaMessage, Shortcut,
-    ShortcutRole, SignerCommand, SignerHeartbeat, SignerMessage, Submission,
+    CONGESTION_DELAY, HeartbeatReply, Outcome, Readiness, ReplicaFrame, ReplicaMessage,
+    ReplyDetails, Shortcut, ShortcutRole, SignerCommand, SignerHeartbeat, SignerMessage,
+    Submission,
 };
-use leafsign_protocol::{Address, Appended, ConnectionId, Priority, encode};
+use leafsign_protocol::{Address, Appended, ConnectionId, Mark, Priority, encode};
 
 use super::backlog::convert_to_millis;
 use super::marks::Relation;
 use super::messages::{Proposal, Request};
 use super::requests::{PendingProposal, Proposer, compute_shortcut_counter};
+use super::signer_evidence::CheckedEvidence;
 use super::signers::Connection;
 use super::{Action, Phase, Replica};
 use crate::work::{Read, Waiter};
@@ -155,18 +157,39 @@ impl Replica {
             key_creations,
             release,
             has_continuous_uptime,
+            details: Appended(details),
         } = heartbeat;
         self.renew_key_builds(to, &key_creations, actions);
-        let (readiness, session_id) = (self.get_readiness(), evidence.session_id);
-        let is_ready = readiness == Readiness::Ready;
+        let clock_offset_ms = self.find_clock_offset(evidence.wall_time_ms);
+        let mark_time_ms = match clock_offset_ms {
+            Some(_) => 0,
+            None => evidence.mark_time_ms.min(evidence.wall_time_ms),
+        };
+        let (key, log) = (&self.config.key_encryption_key, self.raft.get_log());
+        let tagged_mark = details.as_ref().and_then(|details| details.tagged_mark);
+        let checked = CheckedEvidence::new(&evidence, tagged_mark, mark_time_ms, key, log);
+        let ignored_mark = checked.unauthenticated_mark.filter(|_| !self.trusts_claimed_marks());
+        let relation = match evidence.mark {
+            Some(mark) if !self.summary.header.supersedes(mark.epoch()) => {
+                self.marks.classify(log, &mark)
+            }
+            _ => Relation::Contained,
+        };
         // Raising the signer's mark would erase the evidence that this history lacks it.
-        let is_mark_known = evidence.mark.is_none_or(|mark| {
-            self.summary.header.supersedes(mark.epoch())
-                || matches!(
-                    self.marks.classify(self.raft.get_log(), &mark),
-                    Relation::Contained | Relation::Unknown
-                )
-        });
+        let is_mark_known = matches!(relation, Relation::Contained | Relation::Unknown);
+        // A follower may merely lag behind a later mark.
+        let is_mark_missing = relation == Relation::Missing
+            && (self.raft.is_leader() || evidence.mark <= self.summary.mark);
+        let (readiness, has_missing_mark) = match (self.get_readiness(), ignored_mark) {
+            (Readiness::Ready, Some(mark)) if is_mark_missing => {
+                (describe_missing_mark(mark), true)
+            }
+            (Readiness::Ready, Some(_)) if relation == Relation::Pending => {
+                (Readiness::NotReady, false)
+            }
+            (readiness, _) => (readiness, false),
+        };
+        let (is_ready, session_id) = (readiness == Readiness::Ready, evidence.session_id);
         let new_jobs = match &mut self.phase {
             Phase::Leading(leader) => {
                 leader.record_session_contact(session_id);
@@ -184,11 +207,14 @@ impl Replica {
         };
         let revocations = self.get_logged_revocations().clone();
         let has_revocations = self.signers.has_revocations(to, &revocations);
+        let mark = self.summary.mark.filter(|_| is_ready && is_mark_known);
+        let mark_tag = mark.map(|mark| self.config.key_encryption_key.compute_mark_tag(&mark));
+        let cluster_version = self.summary.header.cluster_version;
         let reply = HeartbeatReply {
             counter,
             readiness,
             is_lagging: self.is_lagging(),
-            mark: self.get_confirmed_mark().filter(|_| is_ready && is_mark_known),
+            mark,
             last_restore: self.summary.header.last_restore,
             is_session_open: self.summary.sessions.find(session_id).is_some(),
             new_jobs,
@@ -200,18 +226,47 @@ impl Replica {
             has_version_4: Appended(self.summary.header.has_version_4()),
             ledger_time_ms: Appended(Some(self.summary.call_time_ms)),
             revocations: Appended(if has_revocations { Vec::new() } else { revocations.to_vec() }),
+            details: Appended(Some(ReplyDetails { cluster_version, mark_tag })),
         };
         self.send_to_signer(to, ReplicaMessage::Heartbeat(reply), actions);
-        let clock_offset_ms = self.find_clock_offset(evidence.wall_time_ms);
+        let address = details.as_ref().and_then(|details| details.address);
         let connection = Connection {
-            evidence,
+            name: evidence.name,
+            instance: SignerInstance { session_id, address, has_missing_mark },
+            observed: if self.trusts_claimed_marks() { checked.claimed } else { checked.authentic },
+            has_details: details.is_some(),
             clock_offset_ms,
             tree_job_count: jobs.len() as u32,
             is_tree_builder: job_capacity > 0 || !jobs.is_empty(),
             release,
-            has_continuous_uptime: has_continuous_uptime.0,
+            has_continuous_uptime: has_continuous_uptime.0
+                && (ignored_mark.is_none() || is_mark_known),
             sent_revocations: revocations,
         };
-        self.signers.record_heartbeat(self.now.monotonic, to, connection);
+        self.signers.record_heartbeat(self.now.monotonic, to, connection, &checked);
     }
+
+    /// Returns whether a signer's unauthenticated mark counts, as it did in release 0.4.0.
+    pub(super) fn trusts_claimed_marks(&self) -> bool {
+        self.summary.header.origin.is_some() && !self.summary.header.has_version_5()
+    }
+
+    pub(super) fn create_applied_message(
+        &self,
+        sequence: u64,
+        mark: Mark,
+        outcome: Outcome,
+    ) -> ReplicaMessage {
+        let mark_tag = Appended(Some(self.config.key_encryption_key.compute_mark_tag(&mark)));
+        ReplicaMessage::Applied { sequence, mark, outcome, mark_tag }
+    }
+}
+
+/// Such a mark seals the ledger only for its own signer, which keeps the mark as evidence.
+fn describe_missing_mark(mark: Mark) -> Readiness {
+    Readiness::Sealed(format!(
+        "the ledger lacks this signer's unauthenticated mark at {}; other signers may still serve, \
+         see \"A signer has a missing mark\" in docs/recovery.md",
+        mark.position
+    ))
 }

@@ -1,15 +1,16 @@
 //! What the replica remembers about each signer's connection.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use compact_str::CompactString;
 use leafsign_protocol::ConnectionId;
-use leafsign_protocol::operator::RevokedCertificates;
-use leafsign_protocol::signer::SignerEvidence;
+use leafsign_protocol::operator::{RevokedCertificates, SignerInstance, SignerStatus};
 
-use super::messages::{AnsweredMark, ObservedMarks};
+use super::messages::ObservedMarks;
+use super::signer_evidence::CheckedEvidence;
+use crate::state::Sessions;
 use crate::timing::NODE_TIMEOUT;
 
 #[derive(Clone, Debug, Default)]
@@ -17,18 +18,26 @@ pub struct Signers {
     /// With the time of the last heartbeat.
     connections: BTreeMap<ConnectionId, (Duration, Connection)>,
     /// Outlives the connections: stopping a signer must not erase what it has shown.
-    observed: ObservedMarks,
+    authentic: ObservedMarks,
+    /// Like `authentic`, with the unauthenticated marks; see [`CheckedEvidence::claimed`].
+    claimed: ObservedMarks,
 }
 
 #[derive(Clone, Debug)]
 pub struct Connection {
-    pub evidence: SignerEvidence,
+    pub name: CompactString,
+    pub instance: SignerInstance,
+    /// The part of its evidence that counts on this replica.
+    pub observed: ObservedMarks,
+    /// Whether it speaks wire version 6 or later.
+    pub has_details: bool,
     /// How far its clock is ahead of this replica's, if that exceeds the tolerance.
     pub clock_offset_ms: Option<i64>,
     pub tree_job_count: u32,
     /// Whether it runs or accepts tree jobs.
     pub is_tree_builder: bool,
     pub release: CompactString,
+    /// False while its mark might hide a rollback, since it is then no witness (S7).
     pub has_continuous_uptime: bool,
     pub sent_revocations: Arc<[RevokedCertificates]>,
 }
@@ -38,8 +47,48 @@ impl Signers {
         self.connections.values().map(|(_, connection)| connection)
     }
 
-    pub fn get_observed_marks(&self) -> ObservedMarks {
-        self.observed
+    pub fn get_authentic_marks(&self) -> ObservedMarks {
+        self.authentic
+    }
+
+    pub fn get_claimed_marks(&self) -> ObservedMarks {
+        self.claimed
+    }
+
+    /// Returns whether the signer on connection `id` is known to speak only wire version 5.
+    pub fn has_wire_version_5(&self, id: ConnectionId) -> bool {
+        self.connections.get(&id).is_some_and(|(_, connection)| !connection.has_details)
+    }
+
+    /// Lists each connected process, and each of `sessions` that has none, by name.
+    pub fn list_statuses(&self, sessions: &Sessions) -> (Vec<SignerStatus>, Vec<SignerInstance>) {
+        let create_status = |name: &str, session_id| SignerStatus {
+            name: name.into(),
+            has_session: sessions.find(session_id).is_some(),
+            ..SignerStatus::default()
+        };
+        // A process that has reconnected has two connections, and clones of a machine share a session.
+        let mut rows = BTreeMap::new();
+        for connection in self.list_connected() {
+            let SignerInstance { session_id, address, .. } = connection.instance;
+            let status = SignerStatus {
+                is_connected: true,
+                tree_job_count: connection.tree_job_count,
+                release: Some(connection.release.to_string()),
+                clock_offset_ms: connection.clock_offset_ms,
+                ..create_status(&connection.name, session_id)
+            };
+            rows.insert((session_id, address), (status, connection.instance));
+        }
+        let connected_ids = BTreeSet::from_iter(rows.keys().map(|(session_id, _)| *session_id));
+        for session in sessions.open.values().filter(|it| !connected_ids.contains(&it.id)) {
+            let instance =
+                SignerInstance { session_id: session.id, address: None, has_missing_mark: false };
+            rows.insert((session.id, None), (create_status(&session.name, session.id), instance));
+        }
+        let mut rows = Vec::from_iter(rows.into_values());
+        rows.sort_by_cached_key(|(status, _)| (status.name.clone(), !status.is_connected));
+        rows.into_iter().unzip()
     }
 
     /// Returns whether `revocations` were sent on the connection `id`.
@@ -52,8 +101,15 @@ impl Signers {
         connection.is_some_and(|(_, it)| Arc::ptr_eq(&it.sent_revocations, revocations))
     }
 
-    pub fn record_heartbeat(&mut self, now: Duration, id: ConnectionId, connection: Connection) {
-        self.observed.merge(&connection.get_observed_marks());
+    pub fn record_heartbeat(
+        &mut self,
+        now: Duration,
+        id: ConnectionId,
+        connection: Connection,
+        evidence: &CheckedEvidence,
+    ) {
+        self.authentic.merge(&evidence.authentic);
+        self.claimed.merge(&evidence.claimed);
         self.connections.insert(id, (now, connection));
     }
 
@@ -64,17 +120,6 @@ impl Signers {
 
 impl Connection {
     pub fn get_observed_marks(&self) -> ObservedMarks {
-        let SignerEvidence { mark, last_restore, mark_time_ms, .. } = self.evidence;
-        let wall_time_ms = if self.clock_offset_ms.is_none() {
-            mark_time_ms.min(self.evidence.wall_time_ms)
-        } else {
-            0
-        };
-        ObservedMarks {
-            answered: mark.map(|mark| AnsweredMark { mark, wall_time_ms }),
-            last_restore,
-            activity_time_ms: wall_time_ms,
-            highest_epoch: mark.map(|mark| mark.epoch()).unwrap_or_default(),
-        }
+        self.observed
     }
 }

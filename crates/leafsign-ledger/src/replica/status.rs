@@ -1,10 +1,7 @@
 //! What a replica reports about itself: to its leader, signers, peers, operators and metrics.
 
-use std::collections::BTreeMap;
-
 use leafsign_protocol::operator::{
-    NodeVersion, OperatorReply, ReplicaStatus, Role, SignerStatus, StalledStage, StoreState,
-    StoreStatus,
+    NodeVersion, OperatorReply, ReplicaStatus, Role, StalledStage, StoreState, StoreStatus,
 };
 use leafsign_protocol::signer::Readiness;
 use leafsign_protocol::{Appended, Mark, Slot};
@@ -36,6 +33,7 @@ impl Replica {
             &self.summary.store_commands.unretired_urls,
             own.role == Role::Leader,
         );
+        let (signers, signer_instances) = self.signers.list_statuses(&self.summary.sessions);
         ReplicaStatus {
             id: own.disk.id,
             role: own.role,
@@ -48,7 +46,8 @@ impl Replica {
             accepted: self.get_confirmed_mark().map_or(header.accepted.position, |it| it.position),
             missing_replicas: self.list_missing_replicas(),
             voting_replicas,
-            signers: self.list_signer_statuses(),
+            signers,
+            signer_instances: Appended(signer_instances),
             last_restore: self.merge_observed_marks().last_restore,
             last_backup_time_ms: header.last_backup.map(|(_, wall_time_ms)| wall_time_ms),
             audit_head: None,
@@ -143,7 +142,16 @@ impl Replica {
     }
 
     pub(super) fn get_observed_marks(&self) -> ObservedMarks {
-        let (header, mut observed) = (&self.summary.header, self.signers.get_observed_marks());
+        let mut observed = self.get_authentic_marks();
+        if self.trusts_claimed_marks() {
+            observed.merge(&self.signers.get_claimed_marks());
+        }
+        observed
+    }
+
+    /// Returns the part of [`Self::get_observed_marks`] that the peers may rely on.
+    fn get_authentic_marks(&self) -> ObservedMarks {
+        let (header, mut observed) = (&self.summary.header, self.signers.get_authentic_marks());
         let wall_time_ms = header.clock.wall_time_ms;
         observed.merge(&ObservedMarks {
             answered: self.get_confirmed_mark().map(|mark| AnsweredMark { mark, wall_time_ms }),
@@ -204,7 +212,7 @@ impl Replica {
             is_quarantined: self.eligibility.is_quarantined(),
             has_continuous_uptime: self.gate.has_continuous_uptime(),
             seal: self.get_seal(),
-            observed: self.get_observed_marks(),
+            observed: self.get_authentic_marks(),
         }
     }
 
@@ -320,32 +328,5 @@ impl Replica {
             None if self.summary.mark.is_some() => StoreState::Current,
             None => StoreState::Stale,
         })
-    }
-
-    fn list_signer_statuses(&self) -> Vec<SignerStatus> {
-        let create_status =
-            |name: &str| SignerStatus { name: name.into(), ..SignerStatus::default() };
-        let mut statuses = BTreeMap::new();
-        for connection in self.signers.list_connected() {
-            let status = SignerStatus {
-                is_connected: true,
-                tree_job_count: connection.tree_job_count,
-                release: Some(connection.release.to_string()),
-                clock_offset_ms: connection.clock_offset_ms,
-                ..create_status(&connection.evidence.name)
-            };
-            statuses.insert(connection.evidence.session_id, status);
-        }
-        for session in self.summary.sessions.open.values() {
-            statuses
-                .entry(session.id)
-                .or_insert_with(|| create_status(&session.name))
-                .has_session = true;
-        }
-        let mut statuses: Vec<_> = statuses.into_values().collect();
-        statuses.sort_by(|first, second| {
-            (&first.name, !first.is_connected).cmp(&(&second.name, !second.is_connected))
-        });
-        statuses
     }
 }

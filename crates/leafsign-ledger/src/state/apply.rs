@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use leafsign_protocol::audit::AuditRecord;
-use leafsign_protocol::operation::get_start_time_ms;
 use leafsign_protocol::{FencingToken, SessionId, TeamId, decode, encode, format_token_id};
 use sha2::{Digest, Sha256};
 
@@ -14,39 +13,14 @@ use super::decision::{
 use super::effects::{Effects, Reply};
 use super::limits::truncate_description;
 use super::records::{BlobKind, Records};
-use super::{Header, Key, LedgerState, Session, Team, Token};
+use super::{Key, LedgerState, Session, Team, Token};
 use crate::consensus::Entry;
 use crate::storage::{MAX_BLOB_LEN, StorageError};
 
 /// The length of [`LedgerState::recent_operations`].
 const RECENT_OPERATION_COUNT: usize = 1024;
 /// A longer step back corrects wrong clocks, whose time must not expire every new token.
-const MAX_CLOCK_STEP_MS: u64 = 60_000;
-
-impl Header {
-    /// Returns the start time for a new call. It stays valid if the cluster version rises meanwhile.
-    pub fn get_call_time_ms(&self) -> u64 {
-        self.clock.wall_time_ms.max(self.get_min_call_time_ms())
-    }
-
-    /// Returns whether a history that the latest restore has lost may have answered `operation_id` (I11).
-    pub fn may_have_lost_outcome(&self, operation_id: u128) -> bool {
-        self.has_version_4()
-            && get_start_time_ms(operation_id)
-                .is_some_and(|time_ms| time_ms < self.get_min_call_time_ms())
-    }
-
-    /// The lost history's clocks can have been ahead of the restore's. A clock that was far ahead must
-    /// not block the changes after its correction.
-    fn get_min_call_time_ms(&self) -> u64 {
-        let restored_at_ms = self.accepted.wall_time_ms;
-        let is_corrected = self.clock.wall_time_ms + MAX_CLOCK_STEP_MS < restored_at_ms;
-        match self.last_restore.is_some() && !is_corrected {
-            true => self.covered_until_ms.clamp(restored_at_ms, restored_at_ms + MAX_CLOCK_STEP_MS),
-            false => 0,
-        }
-    }
-}
+pub(super) const MAX_CLOCK_STEP_MS: u64 = 60_000;
 
 impl LedgerState {
     /// Applies the next entry, whose payload is `batch`.
@@ -86,15 +60,19 @@ impl LedgerState {
     }
 
     pub fn advance_clock(&mut self, wall_time_ms: u64, elapsed_us: u64) {
+        let previous_ms = self.get_expiry_time_ms();
         self.header.clock.wall_time_ms = wall_time_ms;
         self.header.clock.elapsed_us += elapsed_us;
         let step_back_ms = self.expiry_time_ms.saturating_sub(wall_time_ms);
         if self.header.has_version_4() && !(1..=MAX_CLOCK_STEP_MS).contains(&step_back_ms) {
             self.expiry_time_ms = wall_time_ms;
         }
+        if self.header.has_version_5() {
+            self.call_clock.advance(previous_ms, self.expiry_time_ms, elapsed_us / 1000);
+        }
     }
 
-    /// Returns the wall time by which tokens and calls expire.
+    /// Returns the wall time by which tokens expire.
     pub fn get_expiry_time_ms(&self) -> u64 {
         self.header.clock.wall_time_ms.max(self.expiry_time_ms)
     }
@@ -194,7 +172,13 @@ impl LedgerState {
         let (clock, accepted_index) = (self.header.clock, self.header.get_accepted_index());
         self.check_version(decision.get_min_version())?;
         match decision {
-            Decision::StartEpoch(start) => self.start_epoch(*start, records)?,
+            Decision::StartEpoch(start) => {
+                let previous_restore = self.header.last_restore;
+                self.start_epoch(*start, records)?;
+                if self.header.last_restore != previous_restore {
+                    self.expire_lost_calls();
+                }
+            }
             Decision::OpenSession { origin, session_id, name, min_lease_len } => {
                 if self.sessions.find(session_id).is_none() {
                     let counter = self.sessions.last_counter + 1;
@@ -238,7 +222,7 @@ impl LedgerState {
                     || self.recent_operations.front()
                         == Some(&(key.operation_id, key.credential_id));
                 if is_final {
-                    self.operations.record_outcome(key, result, clock.wall_time_ms)?;
+                    self.record_outcome(key, result)?;
                 }
             }
             Decision::Change(change) => self
@@ -305,9 +289,18 @@ impl LedgerState {
                     // No checkpoint has held them, so they differ between the replicas.
                     self.team_rates = Default::default();
                 }
+                let had_version_5 = self.header.has_version_5();
                 self.header.cluster_version = self.header.cluster_version.max(cluster_version);
+                if self.header.has_version_5() && !had_version_5 {
+                    self.start_call_clock();
+                }
             }
             Decision::AnchorPrefix(anchoring) => self.anchor_prefix(anchoring, records)?,
+            Decision::SetLedgerFull(is_full) => {
+                self.full_since_index = is_full.then_some(clock.index);
+                // No entry shows which requests were refused meanwhile.
+                self.record_refusal_index();
+            }
             Decision::Checkpoint => effects.needs_checkpoint = true,
             Decision::CheckDigest(_) => {}
             Decision::CheckCounters(checksum) => {
@@ -354,6 +347,10 @@ impl LedgerState {
             }
             AdminEvent::SetKeyPolicy { key_index, policy } => {
                 self.get_key_mut(key_index)?.policy = policy
+            }
+            AdminEvent::SetKeyRate { key_index, max_rate, burst } => {
+                let now_us = self.header.clock.elapsed_us;
+                self.get_key_mut(key_index)?.leaves.pacing.set_rate(max_rate, burst, now_us)
             }
             AdminEvent::CreateTeam { name, change } => {
                 ensure(self.teams.find_team(&name).is_err(), CheckFailure::DuplicateSubject)?;
@@ -452,29 +449,5 @@ impl LedgerState {
 
     fn take_upload(&mut self) -> Result<TreeUpload, CheckFailure> {
         decode(&std::mem::take(&mut self.upload).concat()).map_err(|_| CheckFailure::UnknownSubject)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use leafsign_protocol::operation::CallIdentity;
-
-    use crate::state::{EXTENSION_4_VERSION, HEADS_VERSION, Header};
-
-    #[test]
-    fn call_after_a_restore_outlasts_the_rise_to_version_4() {
-        let mut header = Header {
-            cluster_version: HEADS_VERSION,
-            last_restore: Some(Default::default()),
-            covered_until_ms: 30_000,
-            ..Header::default()
-        };
-        let derive_id = |started_at_ms| {
-            CallIdentity { started_at_ms, nonce: "nonce".into() }.derive_operation_id(&())
-        };
-        let operation_id = derive_id(header.get_call_time_ms());
-        header.cluster_version = EXTENSION_4_VERSION;
-        assert!(!header.may_have_lost_outcome(operation_id));
-        assert!(header.may_have_lost_outcome(derive_id(29_999)));
     }
 }

@@ -168,6 +168,8 @@ pub enum Decision {
     SetSectors(Vec<(KeyIndex, SectorState)>),
     /// Sets [`super::LedgerState::prefix_anchor`]. Since cluster version 5.
     AnchorPrefix(super::PrefixAnchoring),
+    /// Starts or ends the period in which the leader refuses new bindings without an entry.
+    SetLedgerFull(bool),
 }
 
 /// What the copies of one change have in common.
@@ -288,6 +290,11 @@ pub enum AdminEvent {
     },
     /// Since cluster version 4.
     RevokeCertificates(RevokedCertificates),
+    SetKeyRate {
+        key_index: KeyIndex,
+        max_rate: u64,
+        burst: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -436,6 +443,7 @@ impl AdminEvent {
             | Self::SetLoginRule(_)
             | Self::DeleteLoginRule { .. } => 0,
             Self::RevokeCertificates(_) => 4,
+            Self::SetKeyRate { .. } => 5,
         }
     }
 }
@@ -465,6 +473,7 @@ impl Decision {
             | Self::Checkpoint
             | Self::CheckDigest(_)
             | Self::CheckCounters(_) => 0,
+            Self::SetLedgerFull(_) => 5,
             Self::AnchorPrefix(_) => 5,
             Self::PlaceStores(_) | Self::SetCoveredPosition(_) | Self::ArchiveTrees { .. } => 3,
             Self::RecordEpoch(_)

@@ -7,6 +7,8 @@
 
 mod apply;
 mod audit_chain;
+mod call_clock;
+mod calls;
 mod check;
 mod chunked_vec;
 mod decision;
@@ -46,6 +48,7 @@ use leafsign_protocol::{
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
+pub use self::call_clock::CallClock;
 pub use self::check::CheckFailure;
 pub use self::chunked_vec::ChunkedVec;
 pub use self::decision::{
@@ -122,11 +125,14 @@ pub struct LedgerState {
 
     // The outcomes of requests, for their copies.
     pub operations: Operations,
+    pub call_clock: CallClock,
     /// The [`OperationKey`] of the latest changes, also of those whose ID has no start time.
     pub recent_operations: Arc<VecDeque<(u128, u64)>>,
     /// The latest entry that refused a caller's request, or may have given a team a right. A new leader
     /// has only this index, not each refusal.
     pub last_refusal_index: u64,
+    /// The entry since which the ledger is full. Once it is committed, refusals for that need no entry.
+    pub full_since_index: Option<u64>,
 
     // The archive.
     pub audit_head: AuditHead,

@@ -25,10 +25,10 @@ const _: () = assert!(RETAINED_MINUTE_COUNT * MINUTE_MS >= OPERATION_LIFETIME_MS
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Operations {
     outcomes: BTreeMap<u64, RedBlackTreeMapSync<OperationKey, Result<(), Refusal>>>,
-    /// The latest minutes whose outcomes were removed, each with a mask of those calls' residues. These
-    /// stay expired if the clock goes back, and new calls then start at another residue.
+    /// Only at cluster version 4, whose calls start at the wall time: the latest minutes whose outcomes
+    /// were removed, each with a mask of those calls' residues. These stay expired if the clock goes back, and new calls then start at another residue.
     removed_minutes: Arc<BTreeMap<u64, u32>>,
-    /// Every earlier minute counts as removed. It only grows.
+    /// Only at cluster version 4: every earlier minute counts as removed.
     min_minute: u64,
 }
 
@@ -51,6 +51,14 @@ impl Operations {
     pub fn choose_start_time_ms(&self, time_ms: u64) -> u64 {
         let aligned_ms = time_ms.next_multiple_of(RESIDUE_COUNT);
         aligned_ms + u64::from(self.get_removed_mask(aligned_ms / MINUTE_MS).trailing_ones())
+    }
+
+    /// Ends the record of the removed calls, which a clock that never goes back does not need. Returns
+    /// the time from which all of them are expired.
+    pub(super) fn clear_removed_minutes(&mut self) -> u64 {
+        let removed_minutes = std::mem::take(&mut self.removed_minutes);
+        let end_minute = removed_minutes.last_key_value().map_or(0, |(minute, _)| minute + 1);
+        end_minute.max(std::mem::take(&mut self.min_minute)) * MINUTE_MS + OPERATION_LIFETIME_MS
     }
 
     fn get_removed_mask(&self, minute: u64) -> u32 {
@@ -158,24 +166,5 @@ mod tests {
                 assert_ne!(operations.find_outcome(create_key(time_ms), time_ms), None);
             }
         }
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: a new call is refused")]
-    fn known_issue_accepts_new_calls_after_clocks_were_a_day_ahead_for_a_day() {
-        let mut operations = Operations::default();
-        assert_eq!(pass_minutes(&mut operations, 1440).len(), 1440);
-        let accepted_count = pass_minutes(&mut operations, 1440).len();
-        assert_eq!(accepted_count, 1440, "known issue: a new call is refused");
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: a new call is refused")]
-    fn known_issue_accepts_new_calls_in_a_repeated_minute_with_arbitrary_start_times() {
-        // These start times are not from `choose_start_time_ms`, and use every residue of minute 0.
-        let mut operations = record_calls((0..RESIDUE_COUNT).chain([10 * MINUTE_MS]));
-        assert_eq!(operations.find_outcome(create_key(0), 0), EXPIRED);
-        let accepted_count = pass_minutes(&mut operations, 1).len();
-        assert_eq!(accepted_count, 1, "known issue: a new call is refused");
     }
 }

@@ -37,6 +37,12 @@ impl TokenBucket {
         self.updated_us = now_us;
     }
 
+    /// Keeps the level up to the new `burst`, so that no change of the rate refills the bucket.
+    pub fn set_rate(&mut self, rate: u64, burst: u64, now_us: u64) {
+        let level_micros = self.get_level_micros(now_us).min(to_micros(burst));
+        *self = Self { rate, burst, level_micros, updated_us: now_us };
+    }
+
     fn get_level_micros(&self, now_us: u64) -> i128 {
         let refill = i128::from(self.rate) * i128::from(now_us - self.updated_us);
         (self.level_micros + refill).min(to_micros(self.burst))
@@ -64,4 +70,19 @@ impl TeamRates {
 
 fn to_micros(leaf_count: u64) -> i128 {
     i128::from(leaf_count) * i128::from(MICROS_PER_SECOND)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_rate_applies_only_to_later_time() {
+        let mut bucket = TokenBucket::new(10, 100, 0);
+        bucket.withdraw(100, 0);
+        bucket.set_rate(1000, 10_000, MICROS_PER_SECOND);
+        assert_eq!([1, 2].map(|second| bucket.get_level(second * MICROS_PER_SECOND)), [10, 1010]);
+        bucket.set_rate(1, 50, 2 * MICROS_PER_SECOND);
+        assert_eq!(bucket.get_level(2 * MICROS_PER_SECOND), 50);
+    }
 }

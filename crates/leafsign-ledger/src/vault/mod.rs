@@ -1,6 +1,6 @@
 //! Every operation on a master seed. A hardware security module would replace this module.
 //!
-//! All functions here hash or decrypt, so they run off the event loop.
+//! The functions on seeds hash or decrypt, so they run off the event loop.
 
 mod generation;
 
@@ -8,9 +8,12 @@ use std::fmt;
 use std::sync::Arc;
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::hmac;
 use bytes::Bytes;
 use leafsign_lms::{KeyParams, TreeSecret, TreeSummary, encode_hss_public_key, sign_message};
+use leafsign_protocol::signer::{MarkTag, TaggedMark};
+use leafsign_protocol::{Mark, encode};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
@@ -24,6 +27,7 @@ pub struct KeyEncryptionKey {
     cipher: Arc<LessSafeKey>,
     fingerprint: [u8; 32],
     record_key: hmac::Key,
+    mark_key: hmac::Key,
 }
 
 impl KeyEncryptionKey {
@@ -31,14 +35,15 @@ impl KeyEncryptionKey {
         let key = UnboundKey::new(&AES_256_GCM_SIV, key_bytes).expect("AES-256 takes 32 bytes");
         let fingerprint =
             Sha256::new().chain_update("leafsign key-encryption key").chain_update(key_bytes);
-        let record_secret = hmac::sign(
-            &hmac::Key::new(hmac::HMAC_SHA256, key_bytes),
-            b"leafsign reservation record",
-        );
+        let derive_key = |label: &[u8]| {
+            let secret = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key_bytes), label);
+            hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref())
+        };
         Self {
             cipher: Arc::new(LessSafeKey::new(key)),
             fingerprint: fingerprint.finalize().into(),
-            record_key: hmac::Key::new(hmac::HMAC_SHA256, record_secret.as_ref()),
+            record_key: derive_key(b"leafsign reservation record"),
+            mark_key: derive_key(b"leafsign mark"),
         }
     }
 
@@ -55,6 +60,16 @@ impl KeyEncryptionKey {
 
     pub(crate) fn get_record_key(&self) -> &hmac::Key {
         &self.record_key
+    }
+
+    /// Returns the tag with which a signer can later prove that `mark` was committed.
+    pub(crate) fn compute_mark_tag(&self, mark: &Mark) -> MarkTag {
+        let tag = hmac::sign(&self.mark_key, &encode(mark));
+        MarkTag(*tag.as_ref().first_chunk().expect("an HMAC has 32 bytes"))
+    }
+
+    pub(crate) fn is_authentic(&self, TaggedMark { mark, tag }: &TaggedMark) -> bool {
+        verify_slices_are_equal(&self.compute_mark_tag(mark).0, &tag.0).is_ok()
     }
 
     pub(crate) fn get_fingerprint(&self) -> [u8; 32] {

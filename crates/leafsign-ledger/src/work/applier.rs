@@ -156,12 +156,11 @@ impl Applier {
     }
 
     pub fn get_summary(&self) -> AppliedSummary {
-        let operations = &self.state.operations;
         AppliedSummary {
             generation: self.generation,
             mark: self.state.history.get_mark(),
             header: self.state.header,
-            call_time_ms: operations.choose_start_time_ms(self.state.header.get_call_time_ms()),
+            call_time_ms: self.state.get_call_time_ms(),
             archive_len: self.archive_len,
             unsaved_bytes: self.unsaved.0.max(self.archive_len - self.unsaved.1),
             key_count: self.state.keys.len(),

@@ -14,9 +14,11 @@ use leafsign_protocol::admin::{
 use leafsign_protocol::audit::CredentialId;
 use leafsign_protocol::limits::MAX_PAGE_ITEM_COUNT;
 use leafsign_protocol::login::Login;
-use leafsign_protocol::operator::{OperatorReply, ReplicaStatus, SignerStatus};
-use leafsign_protocol::signer::{Outcome, Readiness, ReplicaFrame, ReplicaMessage, TokenOwner};
-use leafsign_protocol::{Appended, Mark, Refusal, TeamId, TokenHash, encode, format_token_id};
+use leafsign_protocol::operator::{OperatorReply, ReplicaStatus};
+use leafsign_protocol::signer::{
+    Outcome, Readiness, ReplicaFrame, ReplicaMessage, TaggedMark, TokenOwner,
+};
+use leafsign_protocol::{Appended, Refusal, TeamId, TokenHash, encode, format_token_id};
 
 use super::applier::Applier;
 use super::jobs::{Job, JobOutput, JobQueueKind, Metrics, StatusRecipient, Waiter};
@@ -49,7 +51,13 @@ impl AdminQuery {
 }
 
 impl Job {
-    pub fn answer_query(waiter: Waiter, mark: Mark, wall_time_ms: u64, query: AdminQuery) -> Self {
+    pub fn answer_query(
+        waiter: Waiter,
+        has_wire_version_5: bool,
+        TaggedMark { mark, tag }: TaggedMark,
+        wall_time_ms: u64,
+        query: AdminQuery,
+    ) -> Self {
         Self::new(query.get_queue_kind(), move |context| {
             let (snapshot, token_hash) = (&query.snapshot, &query.token_hash);
             let token = snapshot.state.tokens.get(match &query.request {
@@ -59,7 +67,7 @@ impl Job {
             let token_owner = Appended(
                 token.map(|token| TokenOwner { team_id: token.team_id, role: token.role }),
             );
-            let result = match query.request {
+            let mut result = match query.request {
                 AdminRequest::SearchAudit(search) => {
                     match snapshot.search_audit(&context.get_archive(), token_hash, &search) {
                         Ok(result) => result,
@@ -75,8 +83,16 @@ impl Job {
                 }
                 request => snapshot.describe_result(token_hash, request),
             };
+            if has_wire_version_5 && let Ok(reply) = &mut result {
+                reply.clear_added_fields();
+            }
             let outcome = Outcome::Admin { operation_id: query.operation_id, result, token_owner };
-            let message = ReplicaMessage::Applied { sequence: waiter.sequence, mark, outcome };
+            let message = ReplicaMessage::Applied {
+                sequence: waiter.sequence,
+                mark,
+                outcome,
+                mark_tag: Appended(Some(tag)),
+            };
             Ok(JobOutput::Frame {
                 to: waiter.connection,
                 frame: encode(&ReplicaFrame { wall_time_ms, message }),
@@ -99,7 +115,7 @@ impl Applier {
             status.suspect_keys = suspects.map(|key| key.identity.name.to_string()).collect();
             if is_ready {
                 status.audit_head = Some(state.audit_head);
-                snapshot.count_leased_leaves(&mut status.signers);
+                snapshot.count_leased_leaves(&mut status);
             }
             Ok(match recipient {
                 StatusRecipient::Operator(caller) => JobOutput::Answer {
@@ -171,6 +187,7 @@ impl Snapshot {
             created_at_ms: identity.created_at_ms,
             profile: key.policy.profile,
             held_leaves: key.policy.held_leaves,
+            recovery_leaves: leaves.recovery_leaves,
         }
     }
 
@@ -292,15 +309,14 @@ impl Snapshot {
         }
     }
 
-    /// A signer that restarted has two sessions; its first row gets the leaves of both.
-    fn count_leased_leaves(&self, signers: &mut [SignerStatus]) {
-        let mut counts = BTreeMap::<&str, u64>::new();
+    fn count_leased_leaves(&self, status: &mut ReplicaStatus) {
+        let mut counts = BTreeMap::<_, u64>::new();
         for (session, lease) in self.state.keys.iter().flat_map(|key| key.leaves.leases.iter()) {
-            *counts.entry(&self.state.sessions.open[session].name).or_default() +=
+            *counts.entry(self.state.sessions.open[session].id).or_default() +=
                 lease.get_leaf_count();
         }
-        for signer in signers {
-            signer.leased = counts.remove(signer.name.as_str()).unwrap_or(0);
+        for (signer, instance) in status.signers.iter_mut().zip(&status.signer_instances.0) {
+            signer.leased = counts.remove(&instance.session_id).unwrap_or(0);
         }
     }
 }

@@ -1,5 +1,6 @@
 //! What the signer knows about the ledger's history, and the part of it that survives a restart.
 
+use leafsign_protocol::signer::{MarkTag, TaggedMark};
 use leafsign_protocol::{Appended, Epoch, Mark};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -18,6 +19,9 @@ pub struct SavedState {
     pub mark_time_ms: u64,
     /// The epoch of the latest restore heard of.
     pub last_restore: Option<Epoch>,
+    /// The highest mark that came with a tag. It ends the encoding, where release 0.4.0 ignores it.
+    #[serde(skip)]
+    pub tagged_mark: Option<TaggedMark>,
 }
 
 /// Why bytes are not a [`SavedState`].
@@ -39,7 +43,8 @@ impl SavedState {
     /// Returns the format tag, the fields, a hash of `authority` and the SHA-256 of those. `authority` is the
     /// public key of the cluster's certificate authority, and identifies the cluster.
     pub fn encode(&self, authority: &str) -> Vec<u8> {
-        let fields = leafsign_protocol::encode(&(self, Some(hash_authority(authority))));
+        let fields =
+            leafsign_protocol::encode(&(self, Some(hash_authority(authority)), self.tagged_mark));
         let mut bytes = [FORMAT_TAG, &fields[..]].concat();
         bytes.extend_from_slice(&Sha256::digest(&bytes));
         bytes
@@ -53,10 +58,13 @@ impl SavedState {
             .filter(|(contents, checksum)| Sha256::digest(contents)[..] == checksum[..])
             .ok_or(SavedStateError::Checksum)?;
         let fields = contents.strip_prefix(FORMAT_TAG).ok_or(SavedStateError::Format)?;
-        let (state, Appended(saved_authority)): (Self, Appended<Option<[u8; 16]>>) =
-            leafsign_protocol::decode(fields).map_err(|_| SavedStateError::Format)?;
+        let (state, Appended(saved_authority), Appended(tagged_mark)): (
+            Self,
+            Appended<Option<[u8; 16]>>,
+            _,
+        ) = leafsign_protocol::decode(fields).map_err(|_| SavedStateError::Format)?;
         match saved_authority.is_none_or(|saved| saved == hash_authority(authority)) {
-            true => Ok(state),
+            true => Ok(Self { tagged_mark, ..state }),
             false => Err(SavedStateError::OtherCluster),
         }
     }
@@ -81,6 +89,7 @@ impl ObservedMarks {
         &mut self,
         wall_time_ms: u64,
         mark: Mark,
+        tag: Option<MarkTag>,
         sent_mark: Option<Mark>,
     ) -> Option<MarkRaised> {
         let own_mark = self.saved.mark;
@@ -93,6 +102,11 @@ impl ObservedMarks {
         if own_mark.is_none_or(|own| own.position < mark.position) {
             self.saved.mark = Some(mark);
             self.saved.mark_time_ms = self.saved.mark_time_ms.max(wall_time_ms);
+        }
+        if let Some(tag) = tag
+            && self.saved.tagged_mark.is_none_or(|own| own.mark.position < mark.position)
+        {
+            self.saved.tagged_mark = Some(TaggedMark { mark, tag });
         }
         Some(MarkRaised(()))
     }

@@ -24,8 +24,8 @@ impl Core {
         match frame.message {
             ReplicaMessage::Heartbeat(reply) => self.handle_heartbeat_reply(slot, reply, context),
             _ if !self.replicas.has_current_revocations() => {}
-            ReplicaMessage::Applied { sequence, mark, outcome } => {
-                self.handle_applied(slot, sequence, mark, outcome, context);
+            ReplicaMessage::Applied { sequence, mark, outcome, mark_tag } => {
+                self.handle_applied(slot, sequence, mark, mark_tag.0, outcome, context);
             }
             ReplicaMessage::Declined { sequence, is_queue_full: Appended(true) } => {
                 self.submissions.defer_copy(slot, sequence);
@@ -68,7 +68,8 @@ impl Core {
         }
         self.submissions.record_backlog(slot, self.replicas.get_backlog_delay(slot));
         if let Some(mark) = reply.mark {
-            self.evidence.raise_mark(context.time.wall_ms, mark, heartbeat.mark);
+            let tag = reply.details.0.and_then(|details| details.mark_tag);
+            self.evidence.raise_mark(context.time.wall_ms, mark, tag, heartbeat.mark);
         }
         self.evidence.saved.last_restore = self.evidence.saved.last_restore.max(reply.last_restore);
         if self.replicas.get_home() == Some(slot) {

@@ -30,7 +30,8 @@ use leafsign_protocol::admin::{AdminReply, AdminRequest, TokenRole};
 use leafsign_protocol::http::Problem;
 use leafsign_protocol::operation::{CallIdentity, derive_id};
 use leafsign_protocol::signer::{
-    Readiness, ReplicaFrame, SignRequest, SignerEvidence, SignerHeartbeat, SignerMessage,
+    HeartbeatDetails, Readiness, ReplicaFrame, SignRequest, SignerEvidence, SignerHeartbeat,
+    SignerMessage,
 };
 use leafsign_protocol::{ErrorCode, SessionId, Slot, TokenHash};
 use serde::Serialize;
@@ -505,6 +506,11 @@ impl Core {
             key_creations: self.submissions.list_key_creations(),
             release: leafsign_protocol::RELEASE.into(),
             has_continuous_uptime: leafsign_protocol::Appended(self.session.has_opened()),
+            details: leafsign_protocol::Appended(Some(HeartbeatDetails {
+                tagged_mark: self.evidence.saved.tagged_mark,
+                // The driver knows it.
+                address: None,
+            })),
         };
         for slot in self.replicas.list_slots() {
             context.send(slot, SignerMessage::Heartbeat(heartbeat.clone()));
@@ -512,7 +518,7 @@ impl Core {
     }
 
     fn get_evidence(&self, time: Time) -> SignerEvidence {
-        let SavedState { mark, mark_time_ms, last_restore } = self.evidence.saved;
+        let SavedState { mark, mark_time_ms, last_restore, .. } = self.evidence.saved;
         SignerEvidence {
             name: self.config.name.clone(),
             session_id: self.session.id,

@@ -44,6 +44,8 @@ pub(super) struct SentHeartbeat {
 struct Replica {
     readiness: Readiness,
     is_lagging: bool,
+    /// 0 from wire version 5.
+    cluster_version: u32,
     ledger_time_ms: u64,
     reported_backlog: Duration,
     link_backlog: LinkBacklog,
@@ -107,6 +109,7 @@ impl Replicas {
         let replica = Replica {
             readiness: Readiness::NotReady,
             is_lagging: false,
+            cluster_version: 0,
             ledger_time_ms: 0,
             reported_backlog: Duration::ZERO,
             link_backlog: LinkBacklog::default(),
@@ -178,6 +181,16 @@ impl Replicas {
         self.get_replica(slot).is_lagging
     }
 
+    /// Returns the highest cluster version that a ready replica reports.
+    pub fn get_cluster_version(&self) -> u32 {
+        let slots = self.list_slots().filter(|&slot| self.is_ready(slot));
+        slots.map(|slot| self.get_replica(slot).cluster_version).max().unwrap_or(0)
+    }
+
+    pub fn get_ledger_time_ms(&self, slot: Slot) -> u64 {
+        self.get_replica(slot).ledger_time_ms
+    }
+
     /// Returns the ledger's time, if a ready replica has just reported it.
     pub fn find_ledger_time_ms(&self) -> Option<u64> {
         let slots = self.list_slots().filter(|&slot| self.is_responsive(slot));
@@ -237,6 +250,7 @@ impl Replicas {
         replica.last_frame_at = time.monotonic;
         match &frame.message {
             ReplicaMessage::Heartbeat(reply) => {
+                replica.cluster_version = reply.details.0.unwrap_or_default().cluster_version;
                 replica.ledger_time_ms = reply.ledger_time_ms.0.unwrap_or(frame.wall_time_ms);
                 replica.reported_backlog = Duration::from_millis(reply.backlog_ms.0.into());
                 replica.link_backlog.record_control_frame(time.wall_ms, frame.wall_time_ms);

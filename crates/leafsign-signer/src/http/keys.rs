@@ -65,7 +65,7 @@ async fn create_key(
     check_name("key", &body.name)?;
     let params = body.parse_params()?;
     let CreateKeyBody { name, max_rate, profile, held_leaves, .. } = body;
-    let spec = KeySpec { name, params, max_rate, profile, held_leaves };
+    let spec = KeySpec { name, params, max_rate, profile, held_leaves, recovery_leaves: None };
     let mut key = *call_ledger!(caller, AdminRequest::CreateKey(spec), Key);
 
     let mut poll_interval = MIN_POLL_INTERVAL;
@@ -108,7 +108,7 @@ async fn get_key(
     fetch_key(&caller, name).await.map(Json)
 }
 
-/// Set a key's profile, or hold back or release its last leaves (admin)
+/// Set a key's profile or rate, or hold back or release its last leaves (admin)
 #[utoipa::path(
     patch, path = "/v1/keys/{key}", tag = "keys", params(("key" = String, Path)), request_body = KeyUpdate,
     responses((status = OK, description = "The key", body = KeyStatus), ApiError)

@@ -25,6 +25,8 @@ pub struct Harness {
     pub replicas: [ScriptedReplica; 3],
     /// The mark of the next reply.
     pub mark: Mark,
+    pub mark_tag: Option<MarkTag>,
+    pub cluster_version: u32,
     pub material: TreeMaterial,
     pub leaf_hashes: Vec<u8>,
     pub are_bindings_replayed: bool,
@@ -153,6 +155,8 @@ impl Harness {
                 is_session_open: true,
             }),
             mark: create_mark(1, 1),
+            mark_tag: None,
+            cluster_version: 5,
             material,
             leaf_hashes,
             are_bindings_replayed: false,
@@ -220,6 +224,10 @@ impl Harness {
                     has_version_4: Appended(true),
                     ledger_time_ms: Appended(self.ledger_time_ms),
                     revocations: Appended::default(),
+                    details: Appended(Some(ReplyDetails {
+                        cluster_version: self.cluster_version,
+                        mark_tag: self.mark_tag,
+                    })),
                 };
                 self.deliver(slot, ReplicaMessage::Heartbeat(reply));
             }
@@ -235,7 +243,15 @@ impl Harness {
     }
 
     pub fn answer(&mut self, slot: Slot, sequence: u64, outcome: Outcome) {
-        self.deliver(slot, ReplicaMessage::Applied { sequence, mark: self.mark, outcome });
+        self.deliver(
+            slot,
+            ReplicaMessage::Applied {
+                sequence,
+                mark: self.mark,
+                outcome,
+                mark_tag: Appended(self.mark_tag),
+            },
+        );
     }
 
     /// Removes and returns the sent commands.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use leafsign_lms::{HashFamily, KeyParams};
-use leafsign_protocol::admin::{AdminRequest, KeySpec};
+use leafsign_protocol::admin::{AdminRequest, KeySpec, KeyUpdate};
 use leafsign_protocol::operation::{CallIdentity, get_start_time_ms};
 use leafsign_protocol::signer::{Outcome, SignerCommand};
 use leafsign_protocol::{Appended, ErrorCode, Refusal, Slot, TokenHash};
@@ -144,6 +144,7 @@ fn signers_with_different_homes_send_a_long_key_build_to_one_replica() {
             max_rate: None,
             profile: None,
             held_leaves: None,
+            recovery_leaves: None,
         };
         harness.handle_input(Input::Admin {
             connection_id: 0,
@@ -158,4 +159,50 @@ fn signers_with_different_homes_send_a_long_key_build_to_one_replica() {
         builder
     };
     assert_eq!([find_builder(1), find_builder(2)], [find_builder(0); 2]);
+}
+
+#[test]
+fn call_without_an_identity_waits_for_the_ledgers_time() {
+    let mut harness = Harness::create(10, None, 1000);
+    harness.ledger_time_ms = Some(harness.time.wall_ms + 3_600_000);
+    submit_admin_call(
+        &mut harness,
+        AdminRequest::SetKeyFrozen { name: "key".into(), is_frozen: true },
+    );
+    harness.advance_ms(90);
+    let start_times =
+        harness.take_commands().into_iter().filter_map(|(.., command)| match command {
+            SignerCommand::Admin { operation_id, .. } => Some(get_start_time_ms(operation_id)),
+            _ => None,
+        });
+    assert_eq!(Vec::from_iter(start_times), [harness.ledger_time_ms]);
+}
+
+#[test]
+fn sends_a_new_field_only_from_cluster_version_5() {
+    for (cluster_version, max_rate, is_sent) in
+        [(4, None, true), (4, Some(9), false), (5, Some(9), true)]
+    {
+        let mut harness = Harness::start();
+        harness.cluster_version = cluster_version;
+        harness.advance_ms(300);
+        let update = KeyUpdate { max_rate, ..KeyUpdate::default() };
+        submit_admin_call(&mut harness, AdminRequest::UpdateKey { name: "key".into(), update });
+        assert_eq!(harness.take_commands().len(), usize::from(is_sent));
+        assert_eq!(
+            harness.problems.get(&0).map(|it| it.code),
+            (!is_sent).then_some(ErrorCode::Unavailable)
+        );
+    }
+}
+
+fn submit_admin_call(harness: &mut Harness, request: AdminRequest) {
+    let (call_id, token_hash) = (CallId(0), TokenHash([1; 32]));
+    harness.handle_input(Input::Admin {
+        connection_id: 0,
+        call_id,
+        token_hash,
+        request,
+        identity: None,
+    });
 }

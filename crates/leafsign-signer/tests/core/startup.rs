@@ -1,8 +1,8 @@
-//! A signer uses no replica before a majority has reported the revoked certificates.
+//! What a signer keeps across a restart, and what it needs before it uses a replica.
 
 use leafsign_protocol::Slot;
-use leafsign_protocol::signer::Readiness;
-use leafsign_signer::core::Input;
+use leafsign_protocol::signer::{MarkTag, Readiness, TaggedMark};
+use leafsign_signer::core::{Input, SavedState};
 
 use crate::harness::*;
 
@@ -60,4 +60,18 @@ fn keeps_serving_through_one_replica_until_a_clock_gap() {
     harness.handle_input(Input::Timeout);
     harness.advance_ms(1000);
     assert!(harness.take_commands().is_empty());
+}
+
+#[test]
+fn saves_its_highest_tagged_mark_beside_an_untagged_one() {
+    let (mut harness, tag) = (Harness::start(), MarkTag([7; 16]));
+    (harness.mark, harness.mark_tag) = (create_mark(1, 8), Some(tag));
+    harness.sign_once(1, 0);
+    // A replica of release 0.4.0 sends no tag.
+    (harness.mark, harness.mark_tag) = (create_mark(1, 9), None);
+    harness.advance_ms(200);
+    let saved = SavedState::decode(&harness.core.get_saved_state().encode("ca"), "ca").unwrap();
+    let expected = Some(TaggedMark { mark: create_mark(1, 8), tag });
+    assert_eq!((saved.mark, saved.tagged_mark), (Some(create_mark(1, 9)), expected));
+    assert_eq!(harness.last_heartbeat.unwrap().details.0.unwrap().tagged_mark, expected);
 }

@@ -49,6 +49,7 @@ pub fn create_key_request(name: &str, params: &str, max_rate: u64) -> AdminReque
         max_rate: Some(max_rate),
         profile: None,
         held_leaves: None,
+        recovery_leaves: None,
     })
 }
 

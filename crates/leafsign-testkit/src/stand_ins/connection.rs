@@ -149,7 +149,7 @@ impl Connection {
         };
         match decode::<ReplicaFrame>(&frame)?.message {
             ReplicaMessage::Applied { outcome: Outcome::Sealed(reason), .. } => bail!("{reason}"),
-            ReplicaMessage::Applied { sequence, mark, outcome } => {
+            ReplicaMessage::Applied { sequence, mark, outcome, .. } => {
                 self.raise_mark(mark);
                 return Ok(Some((sequence, outcome)));
             }
@@ -171,6 +171,7 @@ impl Connection {
             key_creations: self.operation_id.into_iter().collect(),
             release: leafsign_protocol::RELEASE.into(),
             has_continuous_uptime: Default::default(),
+            details: Default::default(),
         }));
         self.links.iter().for_each(|link| link.send(frame.clone(), Priority::Log));
     }

@@ -43,6 +43,7 @@ pub async fn create_workload(
             max_rate: Some(MAX_RATE),
             profile: None,
             held_leaves: None,
+            recovery_leaves: None,
         })
     });
     send_requests(config, keys.collect()).await?;

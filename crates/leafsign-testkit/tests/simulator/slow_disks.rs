@@ -3,7 +3,7 @@
 use leafsign_ledger::Policy;
 use leafsign_protocol::Slot;
 use leafsign_testkit::simulator::{
-    Build, Fault, MAIN_KEY, NodeId, Settings, StoreDegradation, World, run_scenario,
+    Answer, Build, Fault, MAIN_KEY, NodeId, Settings, StoreDegradation, World, run_scenario,
 };
 
 use crate::script::*;
@@ -103,8 +103,7 @@ fn refused_requests_fill_no_disk_between_two_timed_checkpoints() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: refused requests grow a full ledger")]
-fn known_issue_refused_requests_do_not_grow_a_full_ledger() {
+fn refused_requests_do_not_grow_a_full_ledger() {
     assert_passes(&Settings { min_free_bytes: 512 << 20, ..create_settings() }, |world| {
         sign(world, MAIN_KEY)?;
         for slot in world.list_slots() {
@@ -118,10 +117,39 @@ fn known_issue_refused_requests_do_not_grow_a_full_ledger() {
             assert!(!try_sign(world, 0, MAIN_KEY, 1000)?, "the ledger is not full");
         }
         let added_len = world.get_archive_len(slot) - initial_len;
+        assert!(added_len == 0, "refused requests grow a full ledger, by {added_len} bytes");
+        Ok(())
+    });
+}
+
+#[test]
+fn full_ledger_refuses_through_every_replica_and_answers_retries() {
+    let settings = Settings { min_free_bytes: 512 << 20, signer_count: 3, ..create_settings() };
+    assert_passes(&settings, |world| {
+        let bound_request = world.create_sign_request(MAIN_KEY);
+        world.call_signer(0, bound_request.clone(), 10_000)?;
+        for slot in world.list_slots() {
+            world.inject_fault(Fault::FillDisk { slot, free_len: 256 << 20 });
+        }
+        world.run_for(20_000)?;
+        let (slot, start_ms) = (rank_slots(world)[0], world.now_ms);
+        let first_index = get_last_index(world, slot);
+        for signer_index in (0..3).cycle().take(300) {
+            let request = world.create_sign_request(MAIN_KEY);
+            let answer = world.call_signer(signer_index, request, 1000)?;
+            let is_full =
+                matches!(&answer, Some(Answer::Refusal(it)) if it.detail.contains("full"));
+            assert!(is_full, "{answer:?}");
+        }
+        // The idle entries go on, since they show that the ledger commits.
+        let (entry_count, seconds) =
+            (get_last_index(world, slot) - first_index, (world.now_ms - start_ms) / 1000);
         assert!(
-            added_len == 0,
-            "known issue: refused requests grow a full ledger, by {added_len} bytes"
+            (seconds / 5..seconds).contains(&entry_count),
+            "{entry_count} entries in {seconds} s"
         );
+        let answer = world.call_signer(1, bound_request, 10_000)?;
+        assert!(matches!(answer, Some(Answer::Signature { .. })), "{answer:?}");
         Ok(())
     });
 }

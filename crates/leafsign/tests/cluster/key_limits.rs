@@ -127,3 +127,32 @@ fn a_key_that_has_signed_refuses_a_profile_that_changes_what_sign_writes() {
         fixture.run_shell("leafsign sign --key key a; cmp a.sig first.sig");
     }
 }
+
+#[test]
+fn an_admin_changes_the_rate_of_a_key() {
+    let fixture = Fixture::start_with_key(create_builder(), "--params h15w2 --max-rate 1");
+    // The burst is 1,024 leaves, so these would take 16 minutes at the first rate.
+    write_files(&fixture, "dist", 2000);
+    let status = fixture.run_json("key update key --max-rate 2000 --held-leaves 5");
+    assert_eq!([&status["max_rate"], &status["burst"], &status["held_leaves"]], [2000, 20_000, 5]);
+    fixture.run_shell("leafsign sign --key key dist/*");
+
+    fixture.assert_failure(
+        "leafsign key update key --max-rate 0 --held-leaves 6",
+        1,
+        "max_rate 0 is invalid",
+    );
+    fixture.run_shell("leafsign team create ci --key key; leafsign token create ci > token");
+    fixture.assert_failure(
+        "LEAFSIGN_TOKEN=$(cat token) leafsign key update key --max-rate 9",
+        1,
+        "HTTP 403",
+    );
+    fixture.run_shell("leafsign key update key --max-rate 3");
+    fixture.restart_all_nodes();
+    let status = fixture.get_status();
+    assert_eq!(
+        (status.max_rate, status.burst, status.held_leaves, status.spent),
+        (3, 1024, 5, 2000)
+    );
+}

@@ -43,6 +43,7 @@ mod restores_slow;
 mod revocations;
 mod roles;
 mod rolling_upgrade;
+mod signer_instances;
 mod signing;
 mod signing_fixture;
 mod store_addresses;

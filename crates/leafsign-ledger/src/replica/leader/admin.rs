@@ -39,7 +39,7 @@ pub fn check_key_request(
     check_key_policy(create_key_policy(spec), spec.params)?;
     match state.find_key(&spec.name) {
         Ok(index) if state.get_key(index).identity.operation_id == operation_id => Ok(false),
-        _ if state.header.may_have_lost_outcome(operation_id)
+        _ if state.may_have_lost_outcome(operation_id)
             && !leafsign_protocol::is_mutant!(RecreatesLostKey) =>
         {
             Err(Refusal::OperationExpired)
@@ -95,6 +95,13 @@ pub(super) fn decide_admin_request(
     }
     let result = match request {
         AdminRequest::LogIn(login) => decide_login(entry, rule_index, operation_id, &login),
+        AdminRequest::UpdateKey { name, update } => {
+            create_key_update(entry.get_state(), token_hash, &name, update).map(|events| {
+                events
+                    .into_iter()
+                    .for_each(|event| entry.decide_change(operation_id, Some(token_hash), event))
+            })
+        }
         request => create_event(entry.get_state(), token_hash, request).map(|event| {
             refusals.record_new_rights(entry.get_state(), &event.0);
             entry.decide_change(operation_id, Some(token_hash), event)
@@ -137,7 +144,7 @@ pub(super) fn decide_key_creation(
             public_key: key.public_key.clone(),
             wrapped_seed: key.wrapped_seed.clone(),
             max_rate,
-            burst: (BURST_SECONDS * max_rate).max(MIN_BURST),
+            burst: compute_burst(max_rate),
             policy: create_key_policy(spec),
         };
         let event = AdminEvent::CreateKey(new_key);
@@ -166,7 +173,6 @@ fn create_event(
             AdminEvent::SetKeyFrozen { key_index: state.find_key(&name)?, is_frozen },
             format!("{} key {name}", if is_frozen { "freeze" } else { "unfreeze" }),
         )),
-        AdminRequest::UpdateKey { name, update } => create_key_update(state, &name, update),
         AdminRequest::CreateTeam(spec) => {
             check_name("team", &spec.name)?;
             if state.teams.find_team(&spec.name).is_ok() {
@@ -206,8 +212,40 @@ fn create_event(
     }
 }
 
-fn create_key_update(state: &LedgerState, name: &str, update: KeyUpdate) -> Result<Event, Refusal> {
-    let key_index = state.find_key(name)?;
+fn create_key_update(
+    state: &LedgerState,
+    token_hash: &TokenHash,
+    name: &str,
+    update: KeyUpdate,
+) -> Result<Vec<Event>, Refusal> {
+    state.authenticate_admin(token_hash)?;
+    let (key_index, mut events) = (state.find_key(name)?, Vec::new());
+    if update.profile.is_some() || update.held_leaves.is_some() || update.max_rate.is_none() {
+        events.push(create_policy_update(state, key_index, name, &update)?);
+    }
+    if let Some(max_rate) = update.max_rate {
+        check_rate("max_rate", update.max_rate)?;
+        if !state.header.has_version_5() {
+            return Err(Refusal::InvalidRequest(
+                "a change of max_rate needs cluster version 5".into(),
+            ));
+        }
+        let event = AdminEvent::SetKeyRate { key_index, max_rate, burst: compute_burst(max_rate) };
+        events.push((event, format!("update key {name} (max_rate {max_rate})")));
+    }
+    Ok(events)
+}
+
+fn compute_burst(max_rate: u64) -> u64 {
+    (BURST_SECONDS * max_rate).max(MIN_BURST)
+}
+
+fn create_policy_update(
+    state: &LedgerState,
+    key_index: KeyIndex,
+    name: &str,
+    update: &KeyUpdate,
+) -> Result<Event, Refusal> {
     let key = state.get_key(key_index);
     let policy = KeyPolicy {
         profile: update.profile.or(key.policy.profile),

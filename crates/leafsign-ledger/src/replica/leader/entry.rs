@@ -33,6 +33,8 @@ pub struct EntryBuilder {
     effects: Effects,
     /// The monotonic time of the last batch's clock.
     batch_opened_at: Duration,
+    /// On a full ledger, `state` and `batch_opened_at` from before the clocks of `batch`.
+    before_batch: Option<Box<(LedgerState, Duration)>>,
 }
 
 impl EntryBuilder {
@@ -46,6 +48,7 @@ impl EntryBuilder {
             has_counter_check: false,
             effects: Effects::default(),
             batch_opened_at: now.monotonic,
+            before_batch: None,
         };
         builder.set_next_index(next_index);
         builder
@@ -84,7 +87,18 @@ impl EntryBuilder {
 
     /// Fixes the clocks of the next entry, before its first decision.
     pub fn open_batch(&mut self) {
+        if self.batch.is_none() && self.state.full_since_index.is_some() {
+            self.before_batch = Some(Box::new((self.state.clone(), self.batch_opened_at)));
+        }
         self.get_batch();
+    }
+
+    /// On a full ledger, undoes [`Self::open_batch`] if nothing was decided, and returns whether it has.
+    pub fn discard_empty_batch(&mut self) -> bool {
+        let is_empty = self.batch.as_ref().is_some_and(|batch| batch.decisions.is_empty());
+        let Some(before_batch) = self.before_batch.take_if(|_| is_empty) else { return false };
+        ((self.state, self.batch_opened_at), self.batch) = (*before_batch, None);
+        true
     }
 
     pub fn decide(&mut self, mut decision: Decision) {
@@ -151,6 +165,7 @@ impl EntryBuilder {
         self.get_batch().version = self.state.header.get_entry_version();
         let payload = self.get_batch().encode();
         (self.batch, self.decision_bytes, self.has_counter_check) = (None, 0, false);
+        self.before_batch = None;
         payload
     }
 

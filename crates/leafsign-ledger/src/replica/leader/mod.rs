@@ -11,6 +11,7 @@ mod admin;
 mod certification;
 mod checkpoints;
 mod entry;
+mod full_ledger;
 mod leases;
 mod logins;
 mod lost_trees;
@@ -94,9 +95,12 @@ pub struct Context<'a> {
 pub struct Leader {
     /// Whether the disks have no room for new bindings.
     is_ledger_full: bool,
+    unlogged_refusals: Vec<Origin>,
     ballot: Ballot,
     entry: EntryBuilder,
     round_started_at: Duration,
+    /// `round_started_at` at the latest entry. A round on a full ledger may end without one.
+    idle_since: Duration,
     rounds: VecDeque<Round>,
     round_count: u64,
     /// Of this leader's entries in `unapplied`.
@@ -163,6 +167,7 @@ impl Leader {
         Ok(Self {
             ballot: context.raft.get_vote(),
             round_started_at: Duration::ZERO,
+            idle_since: Duration::ZERO,
             rounds: VecDeque::new(),
             round_count: 0,
             unapplied_bytes: 0,
@@ -187,6 +192,7 @@ impl Leader {
             checkpoints: CheckpointSchedule::new(now.monotonic),
             sealing: Sealing::default(),
             is_ledger_full: false,
+            unlogged_refusals: Vec::new(),
             entry: EntryBuilder::new(now, state, log.get_next_index()),
         })
     }
@@ -248,7 +254,7 @@ impl Leader {
                 true => BATCH_INTERVAL,
                 false => IDLE_ENTRY_INTERVAL,
             };
-            let due_at = self.round_started_at + interval;
+            let due_at = if has_work { self.round_started_at } else { self.idle_since } + interval;
             if now < due_at && (!is_full || self.is_ledger_full) {
                 return Some(due_at);
             }
@@ -338,10 +344,16 @@ impl Leader {
 
     fn finish_round(&mut self, context: &mut Context<'_>, request_bytes: usize) {
         self.send_uploads(context.summary, request_bytes);
+        let is_idle_entry_due =
+            self.entry.get_now().monotonic >= self.idle_since + IDLE_ENTRY_INTERVAL;
+        if !is_idle_entry_due && self.entry.discard_empty_batch() {
+            return;
+        }
         self.append_entry(context);
     }
 
     fn append_entry(&mut self, context: &mut Context<'_>) {
+        self.idle_since = self.round_started_at;
         let payload = self.entry.take_payload();
         let index = context.raft.propose(self.entry.get_now().monotonic, &payload);
         self.entry.set_next_index(index + 1);

@@ -14,9 +14,7 @@ pub fn find_outcome(state: &LedgerState, key: OperationKey) -> Option<Result<(),
     if is_mutant!(ForgetsOperations) {
         return None;
     }
-    let outcome = state.operations.find_outcome(key, state.get_expiry_time_ms());
-    let may_be_lost = state.header.may_have_lost_outcome(key.operation_id);
-    outcome.or(may_be_lost.then_some(Err(Refusal::OperationExpired)))
+    state.find_outcome(key)
 }
 
 /// Call it in the entry that has the change, so that both are committed or neither.

@@ -165,9 +165,10 @@ fn expired_call_stays_expired_under_a_leader_whose_clock_is_behind() {
 }
 
 #[test]
-fn restore_expires_the_calls_of_a_faster_clock_and_no_new_call() {
+fn restore_at_version_4_expires_the_calls_of_a_faster_clock_and_no_new_call() {
     let mut state = Harness::new().entry.get_state().clone();
     let header = &mut state.header;
+    header.cluster_version = 4;
     (header.last_restore, header.accepted.wall_time_ms) = (Some(header.epoch), NOW_MS);
     let create_key = |time_ms| OperationKey {
         operation_id: create_operation_id(time_ms, "a"),
@@ -180,7 +181,7 @@ fn restore_expires_the_calls_of_a_faster_clock_and_no_new_call() {
         assert_eq!(outcome, Some(Err(Refusal::OperationExpired)));
         for step_back_ms in [0, 8000, 60_000, 600_000] {
             state.advance_clock(NOW_MS - step_back_ms, 0);
-            let outcome = find_outcome(&state, create_key(state.header.get_call_time_ms()));
+            let outcome = find_outcome(&state, create_key(state.get_call_time_ms()));
             assert_eq!(outcome, None, "step_back_ms {step_back_ms}");
         }
     }

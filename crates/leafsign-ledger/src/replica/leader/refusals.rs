@@ -58,6 +58,11 @@ impl RecentRefusals {
         self.current_index = index;
     }
 
+    /// Counts the entry at `index` as a refusal of every request.
+    pub fn supersede_all(&mut self, index: u64) {
+        *self = Self::new(self.hasher.clone(), index);
+    }
+
     /// Call it before `event` changes `state`.
     pub fn record_new_rights(&mut self, state: &LedgerState, event: &AdminEvent) {
         let index = state.header.clock.index;

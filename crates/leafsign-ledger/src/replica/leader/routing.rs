@@ -35,7 +35,7 @@ pub struct ClusterView {
 impl Leader {
     pub fn run_maintenance(&mut self, context: &Context<'_>, cluster: &ClusterView) {
         let Context { config, summary, .. } = context;
-        self.is_ledger_full = cluster.is_ledger_full;
+        self.set_ledger_full(cluster.is_ledger_full);
         if self.is_sealing() {
             return;
         }

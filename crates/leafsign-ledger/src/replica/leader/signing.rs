@@ -118,6 +118,9 @@ impl Leader {
                 self.refusals.record_refusal(identity, state.header.clock.index);
             }
         }
+        if self.can_refuse_without_entry(summary, &batch) {
+            return self.unlogged_refusals.push(batch.origin);
+        }
         batch.items.iter_mut().for_each(SignItem::remove_unused_fields);
         used_keys.sort_unstable();
         used_keys.dedup();
@@ -182,7 +185,7 @@ impl Leader {
         {
             return refuse(Refusal::GrantQuotaExceeded { leaf_quota: quota.leaf_quota });
         }
-        if self.is_ledger_full {
+        if self.is_ledger_full || self.entry.get_state().full_since_index.is_some() {
             return refuse(Refusal::LedgerFull);
         }
         if let Some(leaf_quota) = team

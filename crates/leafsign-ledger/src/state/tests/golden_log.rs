@@ -175,6 +175,8 @@ fn create_log() -> Vec<Entry> {
         Decision::RemoveTokens { token_hashes: vec![token_hash] },
         Decision::RaiseVersion { cluster_version: CLUSTER_VERSION },
         Decision::PlaceStores(Box::default()),
+        Decision::SetLedgerFull(true),
+        create_change(AdminEvent::SetKeyRate { key_index: KEY, max_rate: 7, burst: 2048 }),
         Decision::AnchorPrefix(PrefixAnchoring {
             replaced: None,
             digest: [6; 32],

@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use leafsign_flow::Permit;
 use leafsign_protocol::admin::AdminRequest;
-use leafsign_protocol::operation::derive_id;
+use leafsign_protocol::operation::{derive_id, replace_start_time};
 use leafsign_protocol::signer::{Shortcut, SignerCommand, SignerMessage, Submission};
 use leafsign_protocol::{FencingToken, Mark, Slot, TokenHash};
 
 use super::{PendingRequest, Submissions};
 use crate::core::replicas::Replicas;
 use crate::core::session::SessionCommand;
-use crate::core::{Call, CallId, Context, Core};
+use crate::core::{Call, CallId, Context, Core, create_unavailable_problem};
 
 /// The low bits of a batch's sequence number depend on when its calls arrived. So a process that
 /// resumes from a memory snapshot does not take an old reply for the answer to a new retry (P5).
@@ -49,6 +49,9 @@ pub(super) enum Payload {
     Admin {
         call: Call,
         operation_id: u128,
+        /// Whether the call has no identity, and arrived while no replica reported the ledger's time.
+        /// It gets its start time with its first copy, since this signer's clock can differ.
+        needs_start_time: bool,
         token_hash: TokenHash,
         request: Box<AdminRequest>,
         /// The encoded length of `request`.
@@ -215,7 +218,23 @@ impl Submissions {
 }
 
 impl Core {
+    /// Refuses the unsent calls that a replica of an earlier release could not decode.
+    fn refuse_unsupported_calls(&mut self, context: &mut Context<'_>) {
+        let cluster_version = self.replicas.get_cluster_version();
+        let is_unsupported = |_: &u64, entry: &mut InFlight| {
+            entry.copy_count == 0
+                && matches!(&entry.payload, Payload::Admin { request, .. }
+                    if request.get_min_cluster_version() > cluster_version)
+        };
+        let entries = self.submissions.in_flight.extract_if(.., is_unsupported);
+        for call in Vec::from_iter(entries.flat_map(|(_, entry)| entry.payload.list_calls())) {
+            let cause = "this request needs cluster version 5: finish the upgrade of the replicas";
+            self.refuse(call, create_unavailable_problem(cause), context);
+        }
+    }
+
     pub(super) fn send_copies(&mut self, home: Slot, context: &mut Context<'_>) {
+        self.refuse_unsupported_calls(context);
         let (now, mark) = (context.time.monotonic, self.evidence.saved.mark);
         let (session_id, replicas) = (self.session.id, &self.replicas);
         let needs_copy = |entry: &InFlight| {
@@ -242,11 +261,17 @@ impl Core {
                         Vec::from_iter(requests.iter().map(|pending| pending.request.clone()));
                     SignerCommand::Sign { session_id, fencing_token: current_token, requests }
                 }
-                Payload::Admin { operation_id, token_hash, request, .. } => SignerCommand::Admin {
-                    operation_id: *operation_id,
-                    token_hash: *token_hash,
-                    request: (**request).clone(),
-                },
+                Payload::Admin { operation_id, needs_start_time, token_hash, request, .. } => {
+                    if std::mem::take(needs_start_time) {
+                        *operation_id =
+                            replace_start_time(*operation_id, replicas.get_ledger_time_ms(home));
+                    }
+                    SignerCommand::Admin {
+                        operation_id: *operation_id,
+                        token_hash: *token_hash,
+                        request: (**request).clone(),
+                    }
+                }
                 // A repeated `OpenSession` could overtake the close and leave a dead session open.
                 Payload::Session(command)
                     if self.session.get_needed_command() != Some(*command) =>

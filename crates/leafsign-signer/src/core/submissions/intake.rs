@@ -52,14 +52,22 @@ impl Core {
         let Some(call) = self.admit_call(client, token_hash, call_id, context) else { return };
         let is_slow = matches!(request, AdminRequest::CreateKey(_));
         let timeout = if is_slow { CREATE_KEY_TIMEOUT } else { LEDGER_TIMEOUT };
+        let ledger_time_ms = self.replicas.find_ledger_time_ms();
+        let needs_start_time = identity.is_none() && ledger_time_ms.is_none();
         let identity = identity.unwrap_or_else(|| CallIdentity {
-            started_at_ms: self.replicas.find_ledger_time_ms().unwrap_or(context.time.wall_ms),
+            started_at_ms: ledger_time_ms.unwrap_or(0),
             nonce: context.generate_id(&(self.session.id, self.evidence.saved.mark)).to_string(),
         });
         let operation_id = identity.derive_operation_id(&(token_hash, &request));
         let byte_count = encode(&request).len();
-        let payload =
-            Payload::Admin { call, operation_id, token_hash, request: request.into(), byte_count };
+        let payload = Payload::Admin {
+            call,
+            operation_id,
+            needs_start_time,
+            token_hash,
+            request: request.into(),
+            byte_count,
+        };
         self.submissions.queue_admin_call(payload, context.time.monotonic + timeout);
     }
 

@@ -2,7 +2,7 @@
 
 use leafsign_protocol::admin::AdminReply;
 use leafsign_protocol::http::Problem;
-use leafsign_protocol::signer::{Outcome, Readiness, SignResult, TokenOwner};
+use leafsign_protocol::signer::{MarkTag, Outcome, Readiness, SignResult, TokenOwner};
 use leafsign_protocol::{ErrorCode, Mark, Refusal, Slot, TokenHash, is_mutant};
 
 use super::{InFlight, Payload, PendingRequest};
@@ -15,6 +15,7 @@ impl Core {
         slot: Slot,
         sequence: u64,
         mark: Mark,
+        mark_tag: Option<MarkTag>,
         outcome: Outcome,
         context: &mut Context<'_>,
     ) {
@@ -31,9 +32,9 @@ impl Core {
         }
         // The mark rises before any binding exists, so the evidence covers every signature.
         let earlier_state = self.evidence.saved;
-        let mark_raised = entry
-            .sent_mark
-            .and_then(|sent_mark| self.evidence.raise_mark(context.time.wall_ms, mark, sent_mark));
+        let mark_raised = entry.sent_mark.and_then(|sent_mark| {
+            self.evidence.raise_mark(context.time.wall_ms, mark, mark_tag, sent_mark)
+        });
         if is_mutant!(BindsBeforeRaisingMark) {
             self.evidence.saved = earlier_state;
         }

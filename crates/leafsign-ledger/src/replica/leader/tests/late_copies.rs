@@ -44,3 +44,26 @@ fn refusal_of_a_revoked_token_defers_no_request_of_a_valid_one() {
     assert_eq!(harness.sign(TEAM_TOKEN, 0), Err(Refusal::Unauthenticated));
     assert_eq!(harness.sign(VALID_TOKEN, 0), Ok(0));
 }
+
+#[test]
+fn defers_a_copy_that_a_full_ledger_may_have_refused_without_an_entry() {
+    // The leader changes never, before the disks have room again, or after that.
+    for failover_step in [None, Some(0), Some(1)] {
+        let mut harness = Harness::with_team(None, None);
+        harness.applied.apply_valid([Decision::RaiseVersion { cluster_version: 5 }]);
+        harness = Harness::from_fixture(harness.applied, Policy::default());
+        let mut signer_index = None;
+        for (step, is_full) in [true, false].into_iter().enumerate() {
+            signer_index = Some(harness.applied.state.header.clock.index);
+            harness.leader.set_ledger_full(is_full);
+            harness.commit();
+            if failover_step == Some(step) {
+                harness = Harness::from_fixture(harness.applied, Policy::default());
+            }
+        }
+        harness.signer_index = signer_index;
+        assert_eq!(harness.sign(TEAM_TOKEN, 0), Err(Refusal::TreeNotReady));
+        mark_last_entry(&mut harness);
+        assert_eq!(harness.sign(TEAM_TOKEN, 0), Ok(0));
+    }
+}

@@ -246,8 +246,14 @@ fn ends_an_entry_whose_short_requests_have_long_decisions() {
 fn refuses_a_key_that_no_restore_could_list() {
     let Fixture { mut state, .. } = Fixture::new("h5w8", 1);
     let params = state.get_key(KEY).identity.params;
-    let spec =
-        KeySpec { name: "next".into(), params, max_rate: None, profile: None, held_leaves: None };
+    let spec = KeySpec {
+        name: "next".into(),
+        params,
+        max_rate: None,
+        profile: None,
+        held_leaves: None,
+        recovery_leaves: None,
+    };
     let ids = (1..MAX_KEY_COUNT).map(|index| CeilingId::from_public_key(&index.to_le_bytes()));
     state.absent_ceilings = Arc::new(ids.map(|id| (id, 0)).collect());
     assert!(matches!(

@@ -2,11 +2,12 @@
 
 mod advice;
 mod archive;
+mod signers;
 mod text;
 mod warnings;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -19,6 +20,7 @@ use leafsign_transport::VERSION_MISMATCH;
 use serde::Serialize;
 
 use self::advice::assess_cluster;
+use self::signers::{SignerRow, merge_signers};
 use self::warnings::list_warnings;
 use crate::GlobalOptions;
 use crate::operator::{Operator, OperatorOptions};
@@ -44,7 +46,8 @@ pub struct ClusterStatus {
     /// Replicas that do not answer, and signers that have a session but no connection.
     pub missing_nodes: Vec<String>,
     pub replicas: Vec<ReplicaRow>,
-    pub signers: Vec<SignerStatus>,
+    /// One for each process.
+    pub signers: Vec<SignerRow>,
     /// The reservation stores, each as the replica with the worst view of it reports it.
     pub stores: Vec<StoreStatus>,
     /// As the most advanced replica reports them.
@@ -144,7 +147,8 @@ impl ClusterStatus {
         // The most advanced replica comes first.
         statuses
             .sort_by_key(|status| Reverse((status.leader == Some(status.id.slot), status.applied)));
-        let (signers, stores) = (merge_signers(&statuses), merge_stores(&statuses));
+        let (signer_rows, stores) = (merge_signers(&statuses), merge_stores(&statuses));
+        let signers: Vec<SignerStatus> = signer_rows.iter().map(|row| row.status.clone()).collect();
         let silent_replicas = replicas.iter().filter(|row| row.status.is_none());
         let absent_signers = signers.iter().filter(|signer| !signer.is_connected);
         let missing_nodes = silent_replicas
@@ -155,11 +159,14 @@ impl ClusterStatus {
         let suspect_keys: BTreeSet<_> =
             statuses.iter().flat_map(|status| &status.suspect_keys).collect();
         let suspect_keys: Vec<_> = suspect_keys.into_iter().cloned().collect();
+        let mut warnings =
+            Vec::from_iter(signer_rows.iter().filter_map(SignerRow::describe_missing_mark));
+        warnings.extend(list_warnings(&replicas, &statuses, &signers, &suspect_keys));
         Self {
             state,
             advice,
             missing_nodes,
-            warnings: list_warnings(&replicas, &statuses, &signers, &suspect_keys),
+            warnings,
             cluster_version: statuses
                 .iter()
                 .map(|status| status.cluster_version)
@@ -175,7 +182,7 @@ impl ClusterStatus {
                 .unwrap_or_default(),
             suspect_keys,
             stores,
-            signers,
+            signers: signer_rows,
             replicas,
         }
     }
@@ -203,18 +210,6 @@ fn merge_stores(statuses: &[&ReplicaStatus]) -> Vec<StoreStatus> {
     statuses.iter().take(1).flat_map(|status| &status.stores).map(merge_store).collect()
 }
 
-/// Takes each signer's figures from the most advanced replica that hears it, or else that lists it.
-fn merge_signers(statuses: &[&ReplicaStatus]) -> Vec<SignerStatus> {
-    let mut signers = BTreeMap::<&str, SignerStatus>::new();
-    // A restarted signer is listed twice until its old session expires; the running process counts.
-    let mut entries: Vec<_> = statuses.iter().flat_map(|status| &status.signers).collect();
-    entries.sort_by_key(|signer| !signer.is_connected);
-    for signer in entries {
-        signers.entry(&signer.name).or_insert_with(|| signer.clone());
-    }
-    signers.into_values().collect()
-}
-
 #[cfg(test)]
 pub(super) mod tests {
     use leafsign_protocol::ReplicaId;
@@ -237,6 +232,7 @@ pub(super) mod tests {
             missing_replicas: Vec::new(),
             voting_replicas: vec![Slot(0), Slot(1), Slot(2)],
             signers: Vec::new(),
+            signer_instances: Default::default(),
             last_restore: None,
             last_backup_time_ms: None,
             audit_head: None,

@@ -6,7 +6,7 @@ use leafsign_protocol::Slot;
 use leafsign_protocol::operator::{KeyBuildStatus, NodeVersion, ReplicaStatus, Role, StoreStatus};
 use leafsign_protocol::signer::Readiness;
 
-use super::{ClusterStatus, State};
+use super::{ClusterStatus, SignerRow, State};
 use crate::output::format_table;
 use crate::time::format_time;
 
@@ -33,7 +33,7 @@ impl fmt::Display for ClusterStatus {
         });
         // Otherwise the replicas withhold lease counts, and have not applied their whole logs.
         let is_serving = matches!(self.state, State::Ready | State::Degraded);
-        let signers = self.signers.iter().map(|signer| {
+        let signers = self.signers.iter().map(|SignerRow { status: signer, address, .. }| {
             [
                 signer.name.escape_debug().to_string(),
                 if signer.is_connected { "connected" } else { "not connected" }.into(),
@@ -44,6 +44,7 @@ impl fmt::Display for ClusterStatus {
                     .iter()
                     .map(|release| format!("release {}", release.escape_debug()))
                     .collect(),
+                address.iter().map(|address| format!("at {address}")).collect(),
             ]
         });
         write!(formatter, "\n\n{}{}", format_table(replicas), format_table(signers))?;

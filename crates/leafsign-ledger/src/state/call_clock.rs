@@ -1,0 +1,150 @@
+//! The clock that gives calls their start times, from cluster version 5 on (I11).
+//!
+//! It never goes back, so a call whose outcome was removed stays expired, and a new call is never
+//! mistaken for it. It shows the wall time unless the leaders' clocks have stepped back.
+
+use leafsign_protocol::Epoch;
+use leafsign_protocol::operation::OPERATION_LIFETIME_MS;
+use serde::{Deserialize, Serialize};
+
+/// A longer step forward expires no further call. The bound keeps clocks that repeatedly start at
+/// 1970 from using up the 44 bits of a start time.
+const MAX_STEP_MS: u64 = 2 * OPERATION_LIFETIME_MS;
+/// The year 2248. The clock follows no later wall time, since it could never return from there.
+const MAX_WALL_TIME_MS: u64 = 1 << 43;
+/// While it is ahead of the wall time, the clock loses one millisecond in this many.
+const SLEW_PERIOD_MS: u64 = 64;
+/// How far the clocks of a lost history can have been ahead, for start times that have no tag.
+const RESTORE_MARGIN_MS: u64 = 30_000;
+
+/// The low bits of an issued start time name the latest restore, since a released client copies only
+/// that time into its calls. Every issued time is 1 modulo this, which no whole second is.
+const ISSUED_MODULUS: u64 = 32;
+const TAG_COUNT: u64 = 128;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CallClock {
+    time_ms: u64,
+    /// A lost history may have answered the calls that started earlier.
+    min_start_time_ms: u64,
+    /// Below [`TAG_COUNT`]; `None` in a history without a restore.
+    restore_tag: Option<u8>,
+}
+
+impl CallClock {
+    /// Starts at `time_ms` in a history whose latest restore is `last_restore`.
+    pub fn new(time_ms: u64, min_start_time_ms: u64, last_restore: Option<Epoch>) -> Self {
+        Self { time_ms, min_start_time_ms, restore_tag: last_restore.map(derive_tag) }
+    }
+
+    pub fn get_time_ms(&self) -> u64 {
+        self.time_ms
+    }
+
+    /// Follows the wall time from `previous_ms` to `wall_time_ms`. Across a step back, only the
+    /// leader's monotonic `elapsed_ms` counts.
+    pub fn advance(&mut self, previous_ms: u64, wall_time_ms: u64, elapsed_ms: u64) {
+        let step_ms = match wall_time_ms.checked_sub(previous_ms) {
+            Some(step_ms) => {
+                step_ms - (wall_time_ms / SLEW_PERIOD_MS - previous_ms / SLEW_PERIOD_MS)
+            }
+            None => elapsed_ms,
+        };
+        self.time_ms += step_ms.min(MAX_STEP_MS);
+        if wall_time_ms < MAX_WALL_TIME_MS {
+            self.time_ms = self.time_ms.max(wall_time_ms);
+        }
+    }
+
+    /// The lost history continued with this state's tag, so the new tag differs from it.
+    pub fn record_restore(&mut self, epoch: Epoch) {
+        let tag = derive_tag(epoch);
+        let is_repeated = self.restore_tag == Some(tag);
+        self.restore_tag = Some((tag + u8::from(is_repeated)) % TAG_COUNT as u8);
+        self.min_start_time_ms = self.time_ms + RESTORE_MARGIN_MS;
+    }
+
+    /// Returns the start time for a new call: the latest one with this history's tag, or the first
+    /// one after the margin of a restore.
+    pub fn issue_start_time_ms(&self) -> u64 {
+        let (residue, period_ms) = self.get_pattern();
+        let latest_ms = self.time_ms.saturating_sub(residue) / period_ms * period_ms;
+        let first_ms = self.min_start_time_ms.saturating_sub(residue).next_multiple_of(period_ms);
+        latest_ms.max(first_ms) + residue
+    }
+
+    /// Returns whether a history that a restore has lost may have answered a call with this start
+    /// time. That history's clock can have been ahead by any amount.
+    pub fn may_be_lost(&self, started_at_ms: u64) -> bool {
+        let (residue, period_ms) = self.get_pattern();
+        let has_other_tag = self.restore_tag.is_some()
+            && started_at_ms % ISSUED_MODULUS == 1
+            && started_at_ms % period_ms != residue;
+        has_other_tag || started_at_ms < self.min_start_time_ms
+    }
+
+    /// Returns the residue and the modulus of the start times that this history issues.
+    fn get_pattern(&self) -> (u64, u64) {
+        let unit_ms = 2 * ISSUED_MODULUS;
+        match self.restore_tag {
+            None => (1, unit_ms),
+            Some(tag) => (u64::from(tag) * unit_ms + ISSUED_MODULUS + 1, TAG_COUNT * unit_ms),
+        }
+    }
+}
+
+fn derive_tag(epoch: Epoch) -> u8 {
+    ((epoch.number ^ u64::from(epoch.nonce)) % TAG_COUNT) as u8
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DAY_MS: u64 = 86_400_000;
+    const START_MS: u64 = 20_000 * DAY_MS;
+
+    #[test]
+    fn returns_to_the_wall_time_after_a_step_back() {
+        let mut clock = CallClock::new(START_MS + 90_000, 0, None);
+        clock.advance(START_MS + 90_000, START_MS, 0);
+        for wall_time_ms in (START_MS..START_MS + 64 * 90_000).step_by(10) {
+            assert!(clock.get_time_ms() > wall_time_ms);
+            clock.advance(wall_time_ms, wall_time_ms + 10, 10);
+        }
+        assert_eq!(clock.get_time_ms(), START_MS + 64 * 90_000);
+    }
+
+    #[test]
+    fn stays_near_the_wall_time_after_absurd_clocks() {
+        for wrong_time_ms in [0, MAX_WALL_TIME_MS, u64::MAX] {
+            let mut clock = CallClock::new(START_MS, 0, None);
+            clock.advance(START_MS, wrong_time_ms, 0);
+            clock.advance(wrong_time_ms, START_MS, 0);
+            assert_eq!(clock.get_time_ms(), START_MS + MAX_STEP_MS);
+        }
+    }
+
+    #[test]
+    fn issues_a_time_at_most_a_minute_ahead_after_a_restore() {
+        for number in 0..TAG_COUNT {
+            let mut clock = CallClock::new(START_MS, 0, None);
+            clock.record_restore(Epoch { number, nonce: 0 });
+            assert!(clock.issue_start_time_ms() < START_MS + 60_000);
+            assert!(!clock.may_be_lost(clock.issue_start_time_ms()));
+            // Callers that use their own clocks are refused only within the margin.
+            assert!(clock.may_be_lost(START_MS + RESTORE_MARGIN_MS - 1000));
+            assert!(!clock.may_be_lost(START_MS + RESTORE_MARGIN_MS));
+        }
+    }
+
+    #[test]
+    fn refuses_the_times_of_a_lost_history_whose_restore_derives_the_same_tag() {
+        let epoch = Epoch { number: TAG_COUNT - 1, nonce: 0 };
+        let mut restored = CallClock::new(START_MS, 0, Some(epoch));
+        let mut lost = restored;
+        lost.advance(START_MS, START_MS + DAY_MS, 0);
+        restored.record_restore(Epoch { number: epoch.number + TAG_COUNT, ..epoch });
+        assert!(restored.may_be_lost(lost.issue_start_time_ms()));
+    }
+}

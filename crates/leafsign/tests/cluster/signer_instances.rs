@@ -1,0 +1,143 @@
+//! Signers that share a certificate, their start, and the marks that they keep.
+
+use std::time::{Duration, Instant};
+
+use leafsign_protocol::signer::TaggedMark;
+use leafsign_signer::core::SavedState;
+use leafsign_testkit::cluster::{
+    Cluster, ClusterBuilder, Node, copy_directory, get_previous_binary, wait_until,
+};
+use leafsign_transport::parse_revocations;
+
+use crate::signing_fixture::{Fixture, create_builder};
+
+#[test]
+fn status_lists_each_signer_that_shares_a_certificate() {
+    let mut fixture = Fixture::start_with(create_builder().signer_count(1), "h10w4");
+    for (name, listen_ip) in [("signer-a", "127.0.0.1"), ("signer-b", "0.0.0.0")] {
+        let cluster = &mut fixture.cluster;
+        let copy = cluster.create_node(name);
+        copy_directory(&cluster.directory().join("signer-0"), &cluster.directory().join(name));
+        copy.edit_config([
+            ("listen", format!("{listen_ip}:{}", copy.address.port()).into()),
+            ("metrics_listen", copy.metrics_address.to_string().into()),
+            ("data_dir", copy.data_dir.to_str().unwrap().into()),
+        ]);
+        copy.start();
+        cluster.signers.push(copy);
+    }
+    let cluster = &fixture.cluster;
+    cluster.wait_for_signers(&Vec::from_iter(&cluster.signers));
+    for index in 0..3 {
+        fixture.sign_on(index, &index.to_string()).unwrap();
+    }
+    let list_rows = || cluster.get_cluster_status()["signers"].as_array().unwrap().clone();
+    let (rows, text) = (list_rows(), cluster.run_command(["cluster", "status"]));
+    assert!(text.starts_with("ready") && rows.len() == 3, "{text}");
+    for signer in &cluster.signers {
+        let row = rows.iter().find(|row| row["address"] == signer.address.to_string()).unwrap();
+        assert!(row["name"] == "signer-0" && row["has_session"] == true, "{row}");
+        assert!(row["leased"].as_u64() > Some(0), "{row}");
+        assert!(text.contains(&format!("at {}", signer.address)), "{text}");
+    }
+
+    cluster.get_signer(1).kill();
+    wait_until("the stopped copy has no row", || (list_rows().len() == 2).then_some(()));
+}
+
+/// Starts the only signer on this build while ledger-0 is frozen, and asserts that it signs within 1 s.
+fn assert_signer_starts_quickly(builder: ClusterBuilder<'_>) {
+    let mut fixture = Fixture::start_with(builder.signer_count(1), "h5w4");
+    fixture.cluster.get_ledger(0).pause();
+    wait_until("the other replicas serve", || fixture.sign_on(0, "before").ok());
+    fixture.cluster.get_signer(0).terminate();
+    fixture.cluster.set_binary(env!("CARGO_BIN_EXE_leafsign").as_ref());
+    let start_time = Instant::now();
+    fixture.cluster.get_signer(0).start();
+    fixture.cluster.wait_for_signers(&[fixture.cluster.get_signer(0)]);
+    fixture.sign_on(0, "after").unwrap();
+    let duration = start_time.elapsed();
+    println!("the signer signed {duration:?} after its start");
+    assert!(duration < Duration::from_secs(1), "the signer needed {duration:?}");
+}
+
+#[test]
+fn signer_serves_within_a_second_with_a_replica_down() {
+    assert_signer_starts_quickly(create_builder());
+}
+
+#[test]
+#[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
+fn signer_serves_within_a_second_beside_replicas_of_the_previous_release() {
+    assert_signer_starts_quickly(ClusterBuilder::new(get_previous_binary()));
+}
+
+fn wait_for_version_5(cluster: &Cluster) {
+    wait_until("every replica has cluster version 5", || {
+        let mut statuses = cluster.get_statuses().into_iter();
+        statuses.all(|status| status.is_some_and(|it| it.cluster_version == 5)).then_some(())
+    });
+}
+
+/// Restarts `signer` with a mark that has another hash than its real one, and with the real one's tag.
+fn invent_mark(cluster: &Cluster, signer: &Node) {
+    assert!(signer.terminate().success());
+    let trust_pem = std::fs::read_to_string(cluster.get_ca_path()).unwrap();
+    let authority = parse_revocations(&trust_pem).unwrap().authority;
+    let path = signer.data_dir.join("signer.state");
+    let mut state = SavedState::decode(&std::fs::read(&path).unwrap(), &authority).unwrap();
+    let mark = state.mark.as_mut().unwrap();
+    mark.hash[0] ^= 1;
+    state.tagged_mark = state.tagged_mark.map(|real| TaggedMark { mark: *mark, ..real });
+    std::fs::write(path, state.encode(&authority)).unwrap();
+    signer.start();
+}
+
+fn assert_invented_mark_stops_only_its_signer(fixture: &Fixture) {
+    let (cluster, signer) = (&fixture.cluster, fixture.cluster.get_signer(1));
+    invent_mark(cluster, signer);
+    wait_until("the status names the signer", || {
+        let status = cluster.get_cluster_status();
+        assert_ne!(status["state"], "sealed", "{status}");
+        let warnings = status["warnings"].to_string();
+        (warnings.contains("signer-1") && warnings.contains("unauthenticated mark")).then_some(())
+    });
+    let error = fixture.sign_on(1, "refused").unwrap_err().to_string();
+    assert!(error.contains("lacks this signer's unauthenticated mark"), "{error}");
+    fixture.sign_on(0, "other signer").unwrap();
+    assert!(!fixture.get_status().reuse_suspected);
+
+    // The remedy of docs/recovery.md.
+    signer.kill();
+    std::fs::remove_file(signer.data_dir.join("signer.state")).unwrap();
+    signer.start();
+    cluster.wait_for_signers(&[signer]);
+    fixture.sign_on(1, "refused").unwrap();
+}
+
+#[test]
+fn invented_mark_does_not_seal_the_ledger() {
+    let fixture = Fixture::start_with(create_builder().signer_count(2), "h10w4");
+    wait_for_version_5(&fixture.cluster);
+    assert_invented_mark_stops_only_its_signer(&fixture);
+}
+
+#[test]
+#[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
+fn missing_mark_of_a_signer_of_the_previous_release_is_reported() {
+    let builder = ClusterBuilder::new(get_previous_binary()).signer_count(2);
+    let mut fixture = Fixture::start_with(builder, "h10w4");
+    fixture.cluster.upgrade_replicas(env!("CARGO_BIN_EXE_leafsign").as_ref());
+    wait_for_version_5(&fixture.cluster);
+    // The signers still run the previous release, and decode each reply with a key's status.
+    fixture.sign_on(1, "old signer").unwrap();
+    fixture.run_shell("leafsign key update key --held-leaves 1; leafsign key list");
+    let (cluster, previous_binary) = (&mut fixture.cluster, get_previous_binary());
+    let old = cluster.signers.remove(1);
+    let ports = [old.address.port(), old.metrics_address.port()];
+    assert!(old.terminate().success());
+    cluster.signers.push(Node::new(&previous_binary, cluster.directory(), &old.name, ports));
+    cluster.get_signer(1).start();
+    cluster.wait_for_signers(&[cluster.get_signer(1)]);
+    assert_invented_mark_stops_only_its_signer(&fixture);
+}
