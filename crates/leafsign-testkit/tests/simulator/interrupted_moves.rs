@@ -150,3 +150,33 @@ fn restores_from_a_destination_of_which_only_a_majority_was_filled() {
         keep_signing(world, 1000)
     });
 }
+
+/// The destination has the records of generation 0, which the move replaces with its placeholders.
+#[test]
+fn restores_during_a_move_to_the_stores_of_an_earlier_generation() {
+    assert_passes(&create_settings(), |world| {
+        replace_disks(world, DESTINATION, 0)?;
+        start_generation(world)?;
+        keep_signing(world, 2000)?;
+        stall_fill(world, 0, vec![0, 1, 2], 2000)?;
+        restore_and_sign(world, 0)
+    });
+}
+
+/// One record of generation 1 beside two of generation 0 looks like an unfinished fill.
+#[test]
+fn inherits_nothing_into_stores_that_went_back_to_an_earlier_generation() {
+    assert_passes(&create_settings(), |world| {
+        world.inject_fault(Fault::TakeSnapshot);
+        replace_disks(world, 0, 0)?;
+        start_generation(world)?;
+        refuse_writes(world, vec![2], 10_000);
+        keep_signing(world, 10_000)?;
+        drop_frames_in_flight(world)?;
+        let nodes = vec![NodeId::Store(0), NodeId::Store(1)];
+        world.inject_fault(Fault::RestoreDisks { nodes, snapshot: 0 });
+        replace_disks(world, 0, 0)?;
+        assert_refused(restore(world, StoresAssertion::Intact)?, "generation 1");
+        Ok(())
+    });
+}

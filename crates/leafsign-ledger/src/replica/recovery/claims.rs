@@ -9,6 +9,7 @@ use std::time::Duration;
 use leafsign_protocol::{Ballot, Epoch, ReplicaId, Slot, Term};
 
 use super::head_claim::SlotHeads;
+use super::inheritance::{Inheritance, replace_earlier_record};
 use super::report::{StoresReport, classify_for_claim};
 use crate::consensus::is_majority;
 use crate::reservations::{
@@ -35,6 +36,8 @@ pub struct Claim {
     pub vote: Ballot,
     /// Its keys are merged into each record, and its other fields replace the record's.
     pub record: Record,
+    /// See [`StoresReport::inherited_record`].
+    pub inherited_record: Option<Record>,
     /// Whether a store without a record gets one.
     pub creates_records: bool,
     /// Whether every head and every record must be claimed, and not only those that answer.
@@ -97,7 +100,8 @@ impl ClaimedStores {
         let slot_heads = self.locate_heads(objects, None, min_sequence);
         let head_records = slot_heads.iter().flat_map(|heads| self.list_head_records(heads));
         let records = self.records.list_stores().map(|(_, address)| address);
-        for address in records.chain(head_records) {
+        let previous_records = self.list_previous_records(objects);
+        for address in records.chain(head_records).chain(&previous_records) {
             let object = objects.refresh_object(now, address, min_sequence, max_age);
             is_read &=
                 object.find_content_since(min_sequence).is_some() || object.get_error().is_some();
@@ -120,28 +124,34 @@ impl ClaimedStores {
         let find_content = |address: &ObjectAddress| {
             objects.find_object(address)?.find_content_since(min_sequence)
         };
-        let records = self.records.list_stores().filter_map(|(store_id, address)| {
-            let content = find_content(address)?;
-            match claim {
-                Some(claim) if is_claimed(content, claim) => {
-                    Some((store_id, self.replaced.get(&store_id)?))
-                }
-                Some(_) => None,
-                None => Some((store_id, content)),
-            }
-        });
+        let inheritance = self.create_inheritance(origin, find_content).filter(|_| claim.is_none());
+        let inherited_record = inheritance.and_then(|inheritance| inheritance.find_record());
+        let records =
+            Vec::from_iter(self.records.list_stores().filter_map(|(store_id, address)| {
+                let content = find_content(address)?;
+                let content = match claim {
+                    Some(claim) if is_claimed(content, claim) => {
+                        self.replaced.get(&store_id)?.clone()
+                    }
+                    Some(_) => return None,
+                    None => replace_earlier_record(store_id, content, inherited_record.as_ref()),
+                };
+                Some((store_id, content))
+            }));
+        let previous_records = self.list_previous_records(objects);
         let slot_heads = self.locate_heads(objects, origin, min_sequence);
         let head_records = slot_heads.iter().flat_map(|heads| self.list_head_records(heads));
         let addresses = self.records.list_stores().map(|(_, address)| address).chain(head_records);
-        let own_records = addresses.filter_map(|address| match find_content(address)? {
-            Content::Record(record)
-                if Some(record.origin) == origin
-                    && record.store_id == compute_store_id(&address.url) =>
-            {
-                Some(record)
-            }
-            _ => None,
-        });
+        let own_records =
+            addresses.chain(&previous_records).filter_map(|address| match find_content(address)? {
+                Content::Record(record)
+                    if Some(record.origin) == origin
+                        && record.store_id == compute_store_id(&address.url) =>
+                {
+                    Some(record)
+                }
+                _ => None,
+            });
         let latest_record = own_records.max_by_key(|record| record.set_number).cloned();
         // A head outside the configured stores counts only with the record beside it.
         let heads = slot_heads.iter().filter(|heads| {
@@ -150,9 +160,16 @@ impl ClaimedStores {
         let heads = heads.filter_map(|heads| heads.find_head()).filter(|head| {
             claim.is_none_or(|claim| head.is_some_and(|head| head.vote == claim.vote))
         });
-        let report = StoresReport::new(&self.records, origin, records);
+        let report =
+            StoresReport::new(&self.records, origin, records.iter().map(|(id, it)| (*id, it)));
         let set_number = claim.map(|claim| claim.record.set_number).or(report.set_number);
-        StoresReport { heads: heads.collect(), set_number, latest_record, ..report }
+        StoresReport {
+            heads: heads.collect(),
+            set_number,
+            latest_record,
+            inherited_record,
+            ..report
+        }
     }
 
     /// Returns the ballot under which `slot` leads `epoch`. If its head cannot be read or written, the
@@ -208,7 +225,8 @@ impl ClaimedStores {
                 addresses.push(Some(address));
                 continue;
             };
-            let content = content.clone();
+            let content =
+                replace_earlier_record(store_id, content, claim.inherited_record.as_ref());
             let origin = Some(value.origin).filter(|_| !is_bootstrap);
             let state =
                 classify_for_claim(&self.records, store_id, &content, origin, value.set_number);
@@ -276,8 +294,30 @@ impl ClaimedStores {
         let heads = slot_heads.iter().flat_map(SlotHeads::list_addresses);
         let records = self.records.list_stores().map(|(_, address)| address);
         let head_records = slot_heads.iter().flat_map(|heads| self.list_head_records(heads));
-        let addresses = heads.chain(records).chain(head_records);
+        let previous_records = self.list_previous_records(objects);
+        let addresses = heads.chain(records).chain(head_records).chain(&previous_records);
         addresses.filter_map(find_error).collect()
+    }
+
+    /// Only a restore that trusts the stores inherits.
+    fn create_inheritance<F>(
+        &self,
+        origin: Option<Epoch>,
+        find_content: F,
+    ) -> Option<Inheritance<'_, F>> {
+        let (set, configured_urls) = (&self.records, &self.urls[..]);
+        self.needs_previous_stores.then_some(Inheritance {
+            set,
+            configured_urls,
+            origin,
+            find_content,
+        })
+    }
+
+    fn list_previous_records(&self, objects: &Objects) -> Vec<ObjectAddress> {
+        let find_content = |address: &ObjectAddress| objects.find_object(address)?.get_content();
+        let inheritance = self.create_inheritance(None, find_content);
+        inheritance.map(|it| it.list_previous_addresses()).unwrap_or_default()
     }
 
     /// Returns the records outside the configured stores that a restore must read to rely on `heads`.
@@ -298,8 +338,12 @@ impl ClaimedStores {
         min_sequence: u64,
     ) -> Vec<SlotHeads<'_>> {
         let find_content = |address: &ObjectAddress| objects.find_object(address)?.get_content();
-        let stores = self.records.list_stores();
-        let contents = stores.filter_map(|(id, address)| Some((id, find_content(address)?)));
+        let inherited =
+            self.create_inheritance(origin, find_content).and_then(|it| it.find_record());
+        let contents = Vec::from_iter(self.records.list_stores().filter_map(|(id, address)| {
+            Some((id, replace_earlier_record(id, find_content(address)?, inherited.as_ref())))
+        }));
+        let contents = contents.iter().map(|(id, content)| (*id, content));
         let records = StoresReport::new(&self.records, origin, contents).records;
         let list_starts = |head_urls: &[String]| {
             let create_address = |(url, configured): (&String, &ObjectAddress)| ObjectAddress {

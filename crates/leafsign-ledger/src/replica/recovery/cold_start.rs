@@ -290,7 +290,7 @@ impl ColdStart {
                         check_progress(ClaimProgress::Overtaken(epoch))?;
                     }
                     self.check_idle_stores(now, &attempt.recovery, &report.stores)?;
-                    Step::ClaimingHeads(self.create_claim(context, plan)?)
+                    Step::ClaimingHeads(self.create_claim(context, plan, report.stores)?)
                 }
                 Step::ClaimingHeads(claim) => {
                     // A memory snapshot can repeat the operating system's random bytes.
@@ -425,11 +425,13 @@ impl ColdStart {
         &self,
         context: &ColdStartContext<'_>,
         plan: Plan,
+        StoresReport { inherited_record, .. }: StoresReport,
     ) -> Result<Claim, AttemptError> {
         let (slot, entropy) = (self.config.slot, context.now.entropy);
         let vote = self.stores.create_vote(context.objects, slot, plan.description.epoch, entropy);
         let Plan { record, creates_records, needs_all_stores, .. } = plan;
-        let claim = Claim { vote, record, creates_records, needs_all_stores, entropy };
+        let claim =
+            Claim { vote, record, inherited_record, creates_records, needs_all_stores, entropy };
         let NodeReport { participants, replica_count, .. } = &context.nodes;
         let voting = participants
             .iter()

@@ -10,6 +10,7 @@ mod diagnosis_tests;
 mod gate;
 mod generation;
 mod head_claim;
+mod inheritance;
 mod kept_history;
 mod lost_history;
 mod missing_keys;

@@ -118,6 +118,11 @@ pub enum RecoveryError {
     )]
     NeedsEveryRecord,
     #[error(
+        "a move to these stores was interrupted, and they lack the record. Pass --stores-intact if neither \
+         they nor the previous stores were restored or rolled back"
+    )]
+    InterruptedMove,
+    #[error(
         "the new epoch's first entry, which lists every key, has {0} bytes; the log takes up to {MAX_DECISION_BYTES}"
     )]
     EntryTooLong(usize),

@@ -62,6 +62,8 @@ pub struct StoresReport {
     pub own_records: Vec<Arc<Record>>,
     /// The record of the highest set number, in these stores and in those of the heads.
     pub latest_record: Option<Arc<Record>>,
+    /// What stands in `records` for those that an interrupted move has not filled.
+    pub inherited_record: Option<Record>,
     /// For each slot whose store answers, its head unless that is missing.
     pub heads: Vec<Option<Head>>,
     /// A mark in a head or a record that the log lacks.

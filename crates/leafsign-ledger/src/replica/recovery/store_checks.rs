@@ -46,6 +46,9 @@ pub fn verify_stores(
         return Err(SealCause::StoresRolledBack.into());
     }
     if assertion == StoresAssertion::Unstated {
+        if stores.inherited_record.is_some() {
+            return Err(RecoveryError::InterruptedMove);
+        }
         if stores.loss.is_none() && !nodes.has_continuous_uptime {
             return Err(RecoveryError::NeedsStoresAssertion);
         }
@@ -100,7 +103,11 @@ fn has_stores_rollback(input: PlanInput<'_>) -> bool {
     };
     let lacks_time_skip =
         generation == 0 && stores.records.iter().any(|it| it.lost_epoch > Some(header.epoch));
+    // No head leaves the previous stores before the fill, so a destination without them went back.
+    let lacks_heads =
+        stores.inherited_record.is_some() && !is_majority(heads.len(), nodes.replica_count);
     are_heads_behind
+        || lacks_heads
         || lacks_time_skip
         || find_lost_mark(input).is_some_and(|mark| mark.epoch().get_generation() == generation)
         || (header.epoch.get_generation() == generation && lacks_accepted_write(input, stores))

@@ -1,0 +1,122 @@
+//! The record that an interrupted move has not written to most of its destination (S9).
+//!
+//! No ceiling rises in the destination before most of its stores are filled. So while most of them have
+//! an earlier record or a placeholder, the ceilings are those of a filled store, or else of a retired
+//! majority of the previous stores. An empty store shows nothing, since it may have been used.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use leafsign_protocol::Epoch;
+
+use crate::quorum::is_majority;
+use crate::reservations::{
+    Content, ObjectAddress, ObjectName, Record, RecordSet, compute_store_id, compute_store_ids,
+    resolve_url,
+};
+
+/// The configured stores, and what a cold start has read of them and of the previous ones.
+pub struct Inheritance<'a, F> {
+    pub set: &'a RecordSet,
+    pub configured_urls: &'a [String],
+    /// `None` accepts the records of any cluster.
+    pub origin: Option<Epoch>,
+    pub find_content: F,
+}
+
+impl<'a, F: Fn(&ObjectAddress) -> Option<&'a Content>> Inheritance<'a, F> {
+    /// Returns the records that the configured ones name, unless nothing can be inherited.
+    pub fn list_previous_addresses(&self) -> Vec<ObjectAddress> {
+        let records = self.find_unfilled_records().unwrap_or_default();
+        let urls =
+            records.iter().flat_map(|it| it.successor_urls.iter().flatten().chain(&it.head_urls));
+        let urls = urls.chain(records.first().map_or(&[][..], |_| self.configured_urls));
+        let urls = BTreeMap::from_iter(urls.map(|url| (compute_store_id(url), url)));
+        let create_address = |url: &String| ObjectAddress {
+            name: ObjectName::Record,
+            url: resolve_url(url, self.configured_urls).into(),
+        };
+        urls.into_values().map(create_address).collect()
+    }
+
+    /// Returns the record that stands for each configured one of an earlier set.
+    pub fn find_record(&self) -> Option<Record> {
+        let (records, store_ids) = (self.find_unfilled_records()?, self.set.get_store_ids());
+        let mut retired_sets = BTreeMap::<_, Vec<_>>::new();
+        for record in self.list_previous_addresses().iter().filter_map(|it| self.find_own(it)) {
+            if record.successor_urls.as_deref().map(compute_store_ids).as_ref() == Some(store_ids)
+                && record.store_ids.contains(&record.store_id)
+            {
+                retired_sets
+                    .entry((record.set_number, &record.store_ids))
+                    .or_default()
+                    .push(record);
+            }
+        }
+        let retired = retired_sets.into_iter().filter_map(|((set_number, ids), sources)| {
+            is_majority(sources.len(), ids.len()).then_some((set_number + 1, sources))
+        });
+        let filled =
+            records.iter().filter(|it| self.is_valid(it)).map(|it| (it.set_number, vec![*it]));
+        let (set_number, sources) =
+            retired.chain(filled).max_by_key(|(set_number, _)| *set_number)?;
+        let latest = sources.iter().max_by_key(|record| record.owner)?;
+        // A store of another generation shows nothing either: it can have gone back.
+        let is_usable = |record: &&Arc<Record>| {
+            record.owner.get_generation() == latest.owner.get_generation()
+                && (record.set_number < set_number
+                    || (record.set_number == set_number && self.is_valid(record)))
+        };
+        let mut inherited = Record {
+            store_ids: store_ids.clone(),
+            set_number,
+            successor_urls: None,
+            ..Record::clone(latest)
+        };
+        for record in sources.iter().chain(&records) {
+            inherited.owner = inherited.owner.max(record.owner);
+            inherited.lost_epoch = inherited.lost_epoch.max(record.lost_epoch);
+            inherited.lost_mark = inherited.lost_mark.max(record.lost_mark);
+            inherited.merge_keys(record.keys.iter().cloned());
+        }
+        records.iter().all(is_usable).then_some(inherited)
+    }
+
+    /// Returns the configured records if every store has one, and most are not valid.
+    fn find_unfilled_records(&self) -> Option<Vec<&'a Arc<Record>>> {
+        let records = self.set.list_stores().map(|(_, address)| self.find_own(address));
+        let records = records.collect::<Option<Vec<_>>>()?;
+        let set_number = records.iter().map(|record| record.set_number).max()?;
+        let valid = records.iter().filter(|it| self.is_valid(it) && it.set_number == set_number);
+        (!self.set.is_majority(valid.count())).then_some(records)
+    }
+
+    fn find_own(&self, address: &ObjectAddress) -> Option<&'a Arc<Record>> {
+        let Content::Record(record) = (self.find_content)(address)? else { return None };
+        let is_own = self.origin.is_none_or(|origin| origin == record.origin)
+            && record.store_id == compute_store_id(&address.url);
+        is_own.then_some(record)
+    }
+
+    fn is_valid(&self, record: &Record) -> bool {
+        record.store_ids == *self.set.get_store_ids() && record.successor_urls.is_none()
+    }
+}
+
+/// Returns `inherited` in place of `content`, if that is the store's record of an earlier set.
+pub fn replace_earlier_record(
+    store_id: u64,
+    content: &Content,
+    inherited: Option<&Record>,
+) -> Content {
+    match (content, inherited) {
+        (Content::Record(stored), Some(inherited))
+            if (stored.store_id, stored.origin) == (store_id, inherited.origin)
+                && stored.set_number < inherited.set_number =>
+        {
+            let owner = inherited.owner.max(stored.owner);
+            Content::Record(Record { store_id, owner, ..inherited.clone() }.into())
+        }
+        _ => content.clone(),
+    }
+}
