@@ -28,7 +28,6 @@ mod maintenance;
 mod maintenance_routing;
 mod marks;
 mod messages;
-mod migration_routing;
 mod operator;
 mod peer_routing;
 mod peers;
@@ -358,7 +357,7 @@ impl Replica {
         self.poll_catch_up(actions);
         self.poll_scrub(actions);
         self.poll_prefix(actions);
-        self.replace_stranded_head();
+        self.replace_fenced_head();
         self.log_incarnations();
         self.check_group();
         self.wait_for_claimed_replicas();
@@ -397,7 +396,7 @@ impl Replica {
             tracing::warn!(gap_ms, "the clocks show a gap, so the replica reads its head again");
             self.gate = CampaignGate::default();
             (self.timers, self.committed_at) = (Timers::default(), None);
-            self.stores.forget_head();
+            self.stores.invalidate_cached_head();
             self.stores.get_objects().discard_pending_samples();
             self.raft.release_head(now.monotonic);
             let nonce = self.create_nonce();

@@ -289,7 +289,7 @@ impl Replica {
         if let Some(head) = head {
             self.raft.start_epoch(now, head, kept_count, members, &payload);
         } else {
-            self.stores.forget_head();
+            self.stores.invalidate_cached_head();
             self.raft.start_epoch_without_head(now, vote, kept_count, members, &payload);
             let nonce = self.create_nonce();
             self.raft.end_incarnation(nonce);

@@ -59,16 +59,16 @@ impl Replica {
 
     /// A cold start that claimed only a minority leaves a head that can acknowledge nothing more.
     /// Once this history has committed an entry well after the claim, a new head replaces it.
-    pub(super) fn replace_stranded_head(&mut self) {
+    pub(super) fn replace_fenced_head(&mut self) {
         let HeadAccess::Owned(head) = self.stores.get_head_access() else { return };
         let (epoch, header) = (head.vote.term.epoch, &self.summary.header);
         let margin_ms = self.config.timing.get_answer_margin_ms();
-        let is_outlived = self.peers.list_statuses(self.now.monotonic).any(|status| {
+        let is_claim_obsolete = self.peers.list_statuses(self.now.monotonic).any(|status| {
             status.is_committing
                 && (header.epoch..epoch).contains(&status.vote.term.epoch)
                 && status.entry_time_ms > epoch.get_time_ms() + margin_ms
         });
-        if is_outlived && head.is_claimed() {
+        if is_claim_obsolete && head.is_claimed() {
             tracing::warn!(%epoch, "the epoch that claimed this replica's head did not start");
             let event = self.stores.abandon_head();
             self.route_head_event(event);

@@ -215,7 +215,7 @@ impl Stores {
     }
 
     /// Starts again as a new process would.
-    pub fn forget_head(&mut self) {
+    pub fn invalidate_cached_head(&mut self) {
         self.mover.forget_observations(&self.objects);
         self.head =
             HeadWriter::new(self.head.get_address().clone(), self.quiet_period, &self.objects);
