@@ -5,6 +5,25 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+/// Writes a `u128` to JSON as hexadecimal text, since most parsers would round it.
+mod wide_integer {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(value: &u128, serializer: S) -> Result<S::Ok, S::Error> {
+        match serializer.is_human_readable() {
+            true => hex::serialize(value.to_be_bytes(), serializer),
+            false => serializer.serialize_u128(*value),
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u128, D::Error> {
+        match deserializer.is_human_readable() {
+            true => hex::deserialize(deserializer).map(u128::from_be_bytes),
+            false => u128::deserialize(deserializer),
+        }
+    }
+}
+
 macro_rules! define_identifiers {
     ($($(#[$attribute:meta])* pub struct $name:ident $fields:tt),* $(,)?) => {
         $(define_identifiers!(@one $(#[$attribute])* $name $fields);)*
@@ -44,7 +63,7 @@ define_identifiers! {
     pub struct Mark { pub position: LogPosition, pub hash: [u8; 16] },
 
     /// Random name of a signer process. A restart or a clock gap replaces it.
-    pub struct SessionId(pub u128),
+    pub struct SessionId(#[serde(with = "wide_integer")] pub u128),
 
     /// Generation of a session and its leases; only grows.
     pub struct FencingToken { pub epoch: Epoch, pub counter: u64 },
