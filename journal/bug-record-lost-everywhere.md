@@ -81,21 +81,26 @@ Found by simulator seed 101006953, at ef4e1d3: two replicas logged a repair of o
 One placeholder stood for several records, and no replica had the last. A repair replaced only whole placeholders, so it never wrote the others.
 It now writes the records before the peer's placeholder, and shortens its own (`repairs_the_first_records_of_a_placeholder_whose_last_record_the_peer_lacks`).
 
+Later records behind the peer's placeholder stayed lost too, since a reply that started with a placeholder was dropped. Such a reply now splits the local placeholder where the peer's records resume,
+and the scrub asks for the rest next (`repairs_the_later_records_of_a_placeholder`).
+
 ## What is left
 
-- Requests that are bound in a lost tree get no signature, including those bound before every replica reports it (`known_issue_answers_a_retry_whose_certificate_no_replica_has`).
+This list is that of release 0.4.0. Release 0.5.0 [computes lost certificates and offsets](lost-certificates.md), and [passes a record that is lost with its index](lost-indexes.md). Those entries replace what this one says about both, and about `Rebind`.
+
+- Requests that are bound in a lost tree get no signature, including those bound before every replica reports it (`answers_a_retry_whose_certificate_no_replica_has`).
   Take two histories: in one the certificate signed the seed's root, and in the other a leader of 0.3.0 signed misplaced roots, which the scrub then repaired. Only the certificate shows that root; the state has just its offset.
   After its loss, signing the seed's root makes the second history's top leaf sign twice, and a new leaf gives the first history's request a second binding. Only a refusal is safe in both.
 - A replica whose state has diverged may supply no record to a peer, which then reports it as lost. With the third disk empty, 1 of 2,000 seeds with about 29 damaged archive files each did not recover from that.
 - Of 1,500 more such seeds, 3 did not recover, for two causes. Two had lost a lower tree before cluster version 4, which `SkipTree` needs (`known_issue_signs_past_a_lost_tree_before_version_4`).
-  In the third, two followers had to apply a `Rebind` whose replaced binding no replica had any more (`known_issue_replays_the_rebind_of_a_lost_binding`).
+  In the third, two followers had to apply a `Rebind` whose replaced binding no replica had any more (`replays_the_rebind_of_a_lost_binding`).
   Without a majority past that entry, no checkpoint after it is confirmed. Only the lost record tells a correct verdict from one that gives a signed request a second leaf.
 - The skip needs every replica and cluster version 4. The version stays at 3 only until every replica runs this release, and one that runs 0.3.0 can neither decode `SkipTree` nor report a tree.
   Its `SkipLeaves` must start below the frontier, and passes no uncertified tree. Only `StartEpoch` and `StoreCertificate` do, and a certificate over the seed's root could be the top leaf's second one.
   That state machine would accept invalid bytes as the certificate. This was not built: 0.3.0 would take such a tree for certified, and the skip would lack that replica's report.
   Finishing the upgrade ends the outage (`skips_a_tree_that_was_lost_before_version_4_after_the_upgrade`).
   The simulator does not exempt it: seed 100014050, at 55a9fe2, loses a certificate at cluster version 2 and fails. It passes if the replicas are then upgraded.
-- Only one record has the offsets of up to 1,024 archived trees, so their retries fail after its loss (`known_issue_answers_a_retry_whose_tree_offsets_no_replica_has`).
+- Only one record has the offsets of up to 1,024 archived trees, so their retries fail after its loss (`answers_a_retry_whose_tree_offsets_no_replica_has`).
   A certificate's record names no key, so finding it needs a scan of the archive with a verification per candidate. That is not built.
 - A restore of data without heads scans the archive from `accepted.archive_len` for the leaves to void (S6), while it applies the entry. In simulator seed 110006794, at 7a34260, that offset is inside a placeholder, and all three replicas exit.
   A damaged record fails the scan too (`known_issue_restore_without_heads_passes_a_damaged_record`). A whole placeholder is skipped, so its leaf is void only on a replica with the record (`known_issue_restore_without_heads_voids_the_binding_of_a_placeholder`).
@@ -103,7 +108,7 @@ It now writes the records before the peer's placeholder, and shortens its own (`
 - A search that could match a lost record gets 503, since an answer without it could be wrong.
 - Renamed segments repair no placeholder that is the last record of the shared history, and the promotion then removes them.
 - If the record's index is lost too, no placeholder is made, as any request could be in it. Even keys that are newer than the record wait for the restore
-  (`known_issue_signs_with_a_new_key_after_the_loss_of_a_record_and_its_index`); see [Rejected](#rejected).
+  (`signs_with_a_new_key_after_the_loss_of_a_record_and_its_index`); see [Rejected](#rejected).
 
 ## Tests
 

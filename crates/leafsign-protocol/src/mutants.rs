@@ -112,6 +112,10 @@ pub enum Mutant {
     IgnoresRecordedSeal,
     /// A replica answers lookups from an unanchored prefix that it has not verified.
     TrustsUnverifiedPrefix,
+    /// I5: a recomputed certificate is released although its hash differs from the logged one's.
+    ReleasesAnyRecomputedCertificate,
+    /// P3: the leader binds a request whose binding may be among records that are lost with their index.
+    BindsPastUnknownRequests,
 }
 
 thread_local! {

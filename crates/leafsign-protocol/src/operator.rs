@@ -101,6 +101,11 @@ pub enum OperatorRequest {
     /// Logs the best copy of an archive's prefix that has failed its verification; answered with `Done`.
     /// From wire version 6 on.
     AcceptArchive,
+    /// Answered with `Done` once the log has the operator's acceptance of these ranges of the archive, which
+    /// the leader's status lists as lost. From cluster version 5 on.
+    AcceptLostRecords {
+        ranges: Vec<std::ops::Range<u64>>,
+    },
 }
 
 impl OperatorRequest {
@@ -343,7 +348,7 @@ pub struct ReplicaStatus {
     pub acknowledged: Appended<Option<LogPosition>>,
     /// The start time for a new call. `None` from release 0.3.0.
     pub ledger_time_ms: Appended<Option<u64>>,
-    /// A damaged record that no peer has supplied, and that has no placeholder since its index is lost too.
+    /// A damaged record that no peer has supplied, and whose index is lost too, at cluster version 4.
     pub unindexed_archive_offset: Appended<Option<u64>>,
     #[serde(default)]
     pub unretired_stores: Appended<Vec<UnretiredStore>>,
@@ -353,6 +358,9 @@ pub struct ReplicaStatus {
     /// One for each of `signers`, in that order. Empty from wire version 5.
     #[serde(default)]
     pub signer_instances: Appended<Vec<SignerInstance>>,
+    /// The first ranges of the archive that are lost with their index, and that no operator has accepted.
+    #[serde(default)]
+    pub lost_ranges: Appended<Vec<std::ops::Range<u64>>>,
 }
 
 /// A replica's verification of the archive's records from before cluster version 4.

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use leafsign_protocol::admin::GrantQuota;
 use leafsign_protocol::audit::AuditHead;
-use leafsign_protocol::{DecodeError, Epoch, KeyId, LogPosition, TeamId, decode, encode};
+use leafsign_protocol::{Appended, DecodeError, Epoch, KeyId, LogPosition, TeamId, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::version_4_recovery::{Lineage, Receipt, RecordedSeals, Timeline, Version4Recovery};
@@ -25,7 +25,7 @@ use crate::state::{
     AcceptedMark, CeilingId, HashedMap, Header, History, Key, KeyIdentity, KeyIndex, KeyPolicy,
     Leaves, LedgerClock, LedgerState, LoggedRevocations, LoginRules, Operations, RangeQueue,
     RangeSet, RecoveryState, Seal, SectorState, Sessions, StoreState, TeamRates, Teams,
-    TokenBucket, Tokens, Tree, TreeBlocks,
+    TokenBucket, Tokens, Tree, TreeBlocks, TreeHashes,
 };
 
 /// The highest cluster version whose state has one of these layouts.
@@ -200,6 +200,7 @@ pub fn decode_state(bytes: &[u8], version: u32) -> Result<LedgerState, DecodeErr
         key_names: version_2.key_names,
         key_ids: version_2.key_ids,
         tree_blocks: version_3.tree_blocks,
+        certificate_hashes: Default::default(),
         upload: version_2.upload,
         sessions: version_2.sessions,
         teams: version_2.teams,
@@ -215,6 +216,7 @@ pub fn decode_state(bytes: &[u8], version: u32) -> Result<LedgerState, DecodeErr
         last_refusal_index: version_4.last_refusal_index,
         audit_head: version_2.audit_head,
         unanchored_archive_len: version_4.unanchored_archive_len,
+        accepted_losses: Default::default(),
         prefix_anchor: None,
         stores: StoreState {
             placement: version_3.placement,
@@ -236,15 +238,17 @@ pub fn decode_state(bytes: &[u8], version: u32) -> Result<LedgerState, DecodeErr
     })
 }
 
-/// Encodes an archive record of kind [`crate::state::BlobKind::Trees`].
-pub fn encode_tree_block(trees: &[(u32, Tree)]) -> Bytes {
-    encode(&Vec::from_iter(trees.iter().map(|(index, tree)| (*index, TreeLayout::from(tree)))))
+/// Encodes an archive record of kind [`crate::state::BlobKind::Trees`]. `hashes` follow the trees, and
+/// are empty before cluster version 5.
+pub fn encode_tree_block(trees: &[(u32, Tree)], hashes: &TreeHashes) -> Bytes {
+    let trees = Vec::from_iter(trees.iter().map(|(index, tree)| (*index, TreeLayout::from(tree))));
+    if hashes.is_empty() { encode(&trees) } else { encode(&(trees, hashes)) }
 }
 
 /// Reverses [`encode_tree_block`].
-pub fn decode_tree_block(bytes: &[u8]) -> Result<Vec<(u32, Tree)>, DecodeError> {
-    let trees: Vec<(u32, TreeLayout)> = decode(bytes)?;
-    Ok(trees.into_iter().map(|(index, tree)| (index, tree.into())).collect())
+pub fn decode_tree_block(bytes: &[u8]) -> Result<(Vec<(u32, Tree)>, TreeHashes), DecodeError> {
+    let (trees, Appended(hashes)): (Vec<(u32, TreeLayout)>, _) = decode(bytes)?;
+    Ok((trees.into_iter().map(|(index, tree)| (index, tree.into())).collect(), hashes))
 }
 
 impl From<&Header> for HeaderLayout {

@@ -105,6 +105,18 @@ impl Replica {
             return self.prepare_to_lead(ballot, actions);
         }
         self.certify_trees(actions);
+        self.hash_certificates(actions);
+    }
+
+    fn hash_certificates(&mut self, actions: &mut Vec<Action>) {
+        let Phase::Leading(leader) = &mut self.phase else { return };
+        let cursor = self.summary.header.has_version_5().then(|| leader.start_hashing()).flatten();
+        if let Some(cursor) = cursor
+            && !self.start_read(Read::HashCertificates(cursor), actions)
+            && let Some(leader) = self.get_leader()
+        {
+            leader.supply_hashes(Vec::new(), Some(cursor));
+        }
     }
 
     /// Keeps the entries after the checkpoint file, with which a catch-up from it continues. Also
@@ -230,6 +242,11 @@ impl Replica {
                 }
                 if is_complete {
                     self.certify_trees(actions);
+                }
+            }
+            JobOutput::CertificatesHashed { hashed_trees, next_cursor } => {
+                if let Some(leader) = self.get_leader() {
+                    leader.supply_hashes(hashed_trees, next_cursor);
                 }
             }
             JobOutput::FreeSpace { free_bytes } => {

@@ -191,7 +191,18 @@ impl Replica {
             Some(ScrubEvent::Verify { cursor, byte_count }) => {
                 let sources = self.peers.list_repair_sources(self.now.monotonic);
                 let lost_offsets = self.scrub.list_lost_offsets(&sources);
-                Job::scrub_archive(self.summary.generation, cursor, byte_count, lost_offsets)
+                // Release 0.4.0 cannot decode the placeholder that such a record gets.
+                let unindexed_offset = self
+                    .scrub
+                    .get_unindexed_offset()
+                    .filter(|_| self.summary.header.has_version_5());
+                Job::scrub_archive(
+                    self.summary.generation,
+                    cursor,
+                    byte_count,
+                    lost_offsets,
+                    unindexed_offset,
+                )
             }
             Some(ScrubEvent::Repair { generation, cursor, offset, records, is_verified }) => {
                 Job::repair_archive(generation, cursor, offset, records, is_verified)

@@ -14,7 +14,7 @@ pub enum Relation {
     /// It is applied, or in the log.
     Contained,
     Missing,
-    /// Release 0.1.0 did not keep the hash at that index.
+    /// Release 0.1.0 did not keep the hash at that index, or no replica has its record.
     Unknown,
     /// The applier is looking it up; ask again.
     Pending,

@@ -136,6 +136,11 @@ pub enum Request {
     },
     /// Since cluster version 5.
     AnchorPrefix(crate::state::PrefixAnchoring),
+    /// Since cluster version 5.
+    AcceptLostRecords {
+        ranges: Vec<Range<u64>>,
+        certificate: OperatorId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -354,6 +359,7 @@ impl Request {
     pub fn get_operator_id(&self) -> Option<OperatorId> {
         match self {
             Self::ChangeAdminTokens { certificate, .. }
+            | Self::AcceptLostRecords { certificate, .. }
             | Self::RetireStore { certificate, .. }
             | Self::DeclareStoreDestroyed { certificate, .. }
             | Self::ChangeStores { certificate, .. } => Some(certificate.clone()),

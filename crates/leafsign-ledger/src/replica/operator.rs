@@ -118,6 +118,11 @@ impl Replica {
                 let request = Request::ChangeAdminTokens { operation_id, change, certificate };
                 self.get_readiness() == Readiness::Ready && self.propose_for(caller, request)
             }
+            OperatorRequest::AcceptLostRecords { ranges } => {
+                self.summary.header.has_version_5()
+                    && self.get_readiness() == Readiness::Ready
+                    && self.propose_for(caller, Request::AcceptLostRecords { ranges, certificate })
+            }
             OperatorRequest::Bootstrap { admin_token_hash } => {
                 return self.request_recovery(
                     caller,

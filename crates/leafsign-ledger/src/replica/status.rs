@@ -17,6 +17,9 @@ use crate::state::Seal;
 use crate::timing::HEAD_IDLE_TIMEOUT;
 use crate::work::{Metrics, Read, StatusRecipient};
 
+/// Bounds a status, and the entry that accepts those ranges.
+const MAX_LOST_RANGE_COUNT: usize = 4096;
+
 impl Replica {
     /// Returns the status without the figures that need the whole applied state.
     pub fn get_status(&self) -> ReplicaStatus {
@@ -70,7 +73,12 @@ impl Replica {
                 acknowledged.map(|mark| mark.position).unwrap_or_default(),
             )),
             ledger_time_ms: Appended(Some(self.summary.call_time_ms)),
-            unindexed_archive_offset: Appended(self.scrub.get_unindexed_offset()),
+            unindexed_archive_offset: Appended(
+                self.scrub.get_unindexed_offset().filter(|_| !self.summary.header.has_version_5()),
+            ),
+            lost_ranges: Appended(
+                self.summary.unknown_ranges.iter().take(MAX_LOST_RANGE_COUNT).cloned().collect(),
+            ),
             unretired_stores: Appended(unretired_stores),
             archive_verification: Appended(self.describe_prefix_verification()),
         }

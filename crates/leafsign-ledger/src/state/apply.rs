@@ -249,6 +249,16 @@ impl LedgerState {
                 )?;
                 let offset = records.append_blob(BlobKind::Certificate, &certificate)?;
                 key.store_certificate(tree_index, offset);
+                if self.header.has_version_5() {
+                    self.certificate_hashes.record_certificate(key_index, tree_index, &certificate);
+                }
+            }
+            Decision::SupplyCertificateHashes(trees) => {
+                self.supply_certificate_hashes(trees, records)?
+            }
+            Decision::AcceptLostRecords { ranges, description } => {
+                self.accept_losses(ranges, records)?;
+                self.record_action("operator".into(), description, records)?;
             }
             Decision::SkipLeaves { key_index, leaves, description } => {
                 let key = self.get_key_mut(key_index)?;
@@ -290,6 +300,9 @@ impl LedgerState {
                     self.team_rates = Default::default();
                 }
                 let had_version_5 = self.header.has_version_5();
+                if !self.header.has_version_5() && cluster_version >= 5 {
+                    self.record_unhashed_trees();
+                }
                 self.header.cluster_version = self.header.cluster_version.max(cluster_version);
                 if self.header.has_version_5() && !had_version_5 {
                     self.start_call_clock();

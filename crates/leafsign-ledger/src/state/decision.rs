@@ -170,6 +170,14 @@ pub enum Decision {
     AnchorPrefix(super::PrefixAnchoring),
     /// Starts or ends the period in which the leader refuses new bindings without an entry.
     SetLedgerFull(bool),
+    /// Since cluster version 5.
+    SupplyCertificateHashes(super::HashedTrees),
+    /// Lets the keys that may have bindings in these ranges of the archive bind again. A retry of such a
+    /// binding can then get a new leaf. Since cluster version 5.
+    AcceptLostRecords {
+        ranges: Vec<Range<u64>>,
+        description: String,
+    },
 }
 
 /// What the copies of one change have in common.
@@ -205,7 +213,7 @@ pub struct SignItem {
 pub enum Verdict {
     /// The request ID is unbound, and gets this leaf.
     Bind(u64),
-    /// The request ID's binding is void or faulty, and this leaf replaces it.
+    /// [`Self::Replace`] before cluster version 5. Its check needs the replaced binding's record.
     Rebind(u64),
     /// The request ID is bound; the archive has its leaf.
     Replay,
@@ -214,6 +222,21 @@ pub enum Verdict {
         awaits_tree: bool,
     },
     Refuse(Box<Refusal>),
+    /// The request ID is bound to `replaced_leaf`, which is void or faulty, and gets `leaf` instead.
+    Replace {
+        leaf: u64,
+        replaced_leaf: u64,
+    },
+}
+
+impl Verdict {
+    /// Returns the leaf that this verdict spends.
+    pub fn get_new_leaf(&self) -> Option<u64> {
+        match *self {
+            Self::Bind(leaf) | Self::Rebind(leaf) | Self::Replace { leaf, .. } => Some(leaf),
+            Self::Replay | Self::Defer { .. } | Self::Refuse(_) => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -482,6 +505,7 @@ impl Decision {
             | Self::SkipTree { .. }
             | Self::RecordSkippedRanges(_)
             | Self::CoverSeals(_) => 4,
+            Self::SupplyCertificateHashes(_) | Self::AcceptLostRecords { .. } => 5,
             Self::SetSectors(_) => 5,
         }
     }
@@ -501,7 +525,7 @@ impl SignItem {
     /// few bytes of the log.
     pub fn remove_unused_fields(&mut self) {
         match self.verdict {
-            Verdict::Bind(_) | Verdict::Rebind(_) => {}
+            Verdict::Bind(_) | Verdict::Rebind(_) | Verdict::Replace { .. } => {}
             Verdict::Replay => self.annotations = Attributes::default(),
             Verdict::Defer { .. } | Verdict::Refuse(_) => {
                 (self.annotations, self.request_id) = Default::default()

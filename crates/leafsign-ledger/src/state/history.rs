@@ -42,7 +42,8 @@ impl History {
         self.last.map_or(0, |mark| mark.position.index + 1)
     }
 
-    /// Returns whether this history holds `mark`, or `None` if release 0.1.0 dropped that hash.
+    /// Returns whether this history holds `mark`, or `None` if release 0.1.0 dropped that hash, or if
+    /// no replica has its record.
     pub fn contains(
         &self,
         mark: &Mark,
@@ -63,6 +64,10 @@ impl History {
                 if records.has_unverified_blob_bytes(*offset, position, &expected) =>
             {
                 Ok(Some(true))
+            }
+            Err(StorageError::DamagedRecord { .. }) if records.is_lost(*offset) => {
+                tracing::warn!(offset, position = %mark.position, "cannot check a mark: no replica has its hash");
+                Ok(None)
             }
             Ok(block) if block.get(position..).is_some_and(|it| it.starts_with(&expected)) => {
                 Ok(Some(true))

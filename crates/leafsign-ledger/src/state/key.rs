@@ -214,6 +214,11 @@ impl Key {
                 .is_none_or(|slices| !slices.contains_key(&slice_index))
     }
 
+    /// Returns whether a binding of `leaf` is void or faulty, so that it must not sign.
+    pub fn is_unusable(&self, leaf: u64) -> bool {
+        self.faulty_leaves.contains(leaf) || self.voided_leaves.contains(leaf)
+    }
+
     /// Only leaves that were leased can be found faulty.
     pub fn can_skip_faulty(&self, leaves: &Range<u64>) -> bool {
         leaves.start < self.leaves.frontier.min(leaves.end)

@@ -31,6 +31,7 @@ impl Decision {
             Self::StartEpoch(start) => Some(&mut start.description),
             Self::SkipLeaves { description, .. }
             | Self::SkipTree { description, .. }
+            | Self::AcceptLostRecords { description, .. }
             | Self::Seal { description, .. } => Some(description),
             _ => None,
         }

@@ -9,6 +9,7 @@ mod apply;
 mod audit_chain;
 mod call_clock;
 mod calls;
+mod certificate_hashes;
 mod check;
 mod chunked_vec;
 mod decision;
@@ -19,6 +20,7 @@ mod history;
 mod key;
 mod leaves;
 pub mod limits;
+mod lookups;
 mod operations;
 mod operator_login;
 mod prefix;
@@ -49,6 +51,9 @@ use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
 pub use self::call_clock::CallClock;
+pub use self::certificate_hashes::{
+    CertificateHash, CertificateHashes, HashLocation, HashedTrees, TreeHashes,
+};
 pub use self::check::CheckFailure;
 pub use self::chunked_vec::ChunkedVec;
 pub use self::decision::{
@@ -61,6 +66,7 @@ pub use self::hashed_map::HashedMap;
 pub use self::history::History;
 pub use self::key::{Key, KeyIdentity, Tree};
 pub use self::leaves::Leaves;
+pub use self::lookups::{AcceptedLosses, Lookup};
 pub use self::operations::Operations;
 #[cfg(feature = "simulation")]
 pub use self::prefix::DELAYS_ANCHORS;
@@ -70,11 +76,11 @@ pub use self::rate::{MICROS_PER_SECOND, TeamRates, TokenBucket};
 pub use self::records::{BlobKind, Records};
 pub use self::revocations::LoggedRevocations;
 pub use self::sectors::SectorState;
-pub use self::signing::{Lookup, create_audit_record};
+pub use self::signing::create_audit_record;
 pub use self::slice::{SliceLayout, TreeSlice};
 pub use self::teams::{ADMIN_TEAM_ID, Team, Teams};
 pub use self::tokens::{Token, Tokens};
-pub use self::tree_blocks::{TreeBlocks, TreeLocation};
+pub use self::tree_blocks::{TreeBlock, TreeBlocks, TreeLocation};
 use crate::ReplicaError;
 use crate::consensus::{Log, Members};
 use crate::migration::layouts::{self, LAST_LAYOUT_VERSION};
@@ -110,6 +116,7 @@ pub struct LedgerState {
     pub key_names: Arc<HashedMap<CompactString, KeyIndex>>,
     pub key_ids: Arc<HashedMap<KeyId, KeyIndex>>,
     pub tree_blocks: TreeBlocks,
+    pub certificate_hashes: CertificateHashes,
     /// The fragments of the [`TreeUpload`] that the next slice or key takes.
     pub upload: Vec<Bytes>,
     pub sessions: Arc<Sessions>,
@@ -138,6 +145,7 @@ pub struct LedgerState {
     pub audit_head: AuditHead,
     /// The end of the archive's records from before cluster version 4, which have no anchors.
     pub unanchored_archive_len: u64,
+    pub accepted_losses: AcceptedLosses,
     /// Identifies those records, once they are verified.
     pub prefix_anchor: Option<PrefixAnchor>,
 

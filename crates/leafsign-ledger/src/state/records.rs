@@ -1,5 +1,7 @@
 //! The state's view of the archive.
 
+use std::ops::Range;
+
 use leafsign_protocol::{KeyId, TeamId};
 
 use crate::storage::{Archive, BindingRecord, HistoryHash, Record, StorageError, parse_records_at};
@@ -19,8 +21,10 @@ pub enum BlobKind {
     Leaves = 4,
     /// The first 8 bytes of the hashes of consecutive entries.
     EntryHashes = 5,
-    /// The indexes and offsets of old trees of one key.
+    /// The indexes and offsets of old trees of one key, and the hashes of their certificates.
     Trees = 6,
+    /// The hashes of the certificates of trees that were archived without them.
+    CertificateHashes = 7,
 }
 
 /// Append-only storage of everything that grows with the number of signatures.
@@ -31,16 +35,41 @@ pub enum Records<'a> {
 }
 
 impl Records<'_> {
+    /// See [`Archive::find_binding_outside`].
     pub fn find_binding(
         &self,
         team_id: TeamId,
         key_id: KeyId,
         request_id: &str,
+        ignored_ranges: &[Range<u64>],
     ) -> Result<Option<BindingRecord>, StorageError> {
         match self {
-            Self::Archive(archive) => archive.find_binding(team_id.0, key_id.0, request_id),
+            Self::Archive(archive) => {
+                archive.find_binding_outside((team_id.0, key_id.0, request_id), ignored_ranges)
+            }
             Self::Speculative => Ok(None),
         }
+    }
+
+    /// See [`Archive::list_unknown_ranges`].
+    pub(super) fn list_unknown_ranges(&self) -> Vec<Range<u64>> {
+        match self {
+            Self::Archive(archive) => archive.list_unknown_ranges(),
+            Self::Speculative => Vec::new(),
+        }
+    }
+
+    /// Returns whether the record at `offset` has a placeholder, since no peer has supplied it.
+    pub(super) fn is_lost(&self, offset: u64) -> bool {
+        matches!(self, Self::Archive(archive) if archive.create_reader().is_lost(offset))
+    }
+
+    /// Returns the error for the placeholder at `offset`, and makes the scrub ask the peers for its records.
+    pub(super) fn report_lost_record(&self, offset: u64) -> StorageError {
+        let Self::Archive(archive) = self else {
+            panic!("a speculative state has no placeholders")
+        };
+        archive.create_reader().report_placeholder(offset)
     }
 
     pub(super) fn get_archive_len(&self) -> u64 {

@@ -2,72 +2,21 @@
 
 use bytes::Bytes;
 use leafsign_protocol::audit::{AuditRecord, CredentialId};
-use leafsign_protocol::request_id::quote_request_id;
 use leafsign_protocol::signer::BoundLeaf;
-use leafsign_protocol::{Attributes, FencingToken, Refusal, decode, encode, is_mutant};
+use leafsign_protocol::{Attributes, FencingToken, Refusal, decode, encode};
 
 use super::LedgerState;
 use super::check::{ApplyError, CheckFailure, ensure};
 use super::decision::{Decision, KeyIndex, SignBatch, SignItem, Verdict};
 use super::effects::{Effects, Reply, SignedItem};
+use super::lookups::Lookup;
 use super::records::Records;
 use crate::storage::{Attribution, BindingRecord, MAX_ATTRIBUTION_LEN, StorageError};
 
 /// The most ranges of one lease that a reply describes.
 const MAX_HINTS_PER_LEASE: usize = 4;
 
-/// What the archive holds for a request ID.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum Lookup {
-    Unbound,
-    Bound {
-        leaf: u64,
-    },
-    /// Bound to another message.
-    Conflict,
-    /// Bound to a leaf that is void or faulty, and so must not sign.
-    Unusable {
-        leaf: u64,
-    },
-    /// A damaged record may hide the binding. [`LedgerState::look_up`] fails instead.
-    Damaged,
-    /// The key has records in a prefix that this replica has not verified yet.
-    Unverified,
-}
-
 impl LedgerState {
-    /// Returns the binding of `item`'s request ID. Release 0.1.0 stored a quoted ID with its quotes.
-    pub fn look_up(&self, item: &SignItem, records: &Records<'_>) -> Result<Lookup, StorageError> {
-        // The leader may know a key that is not applied yet, which has no binding here.
-        let Some(key) = self.keys.get(item.key_index.0 as usize) else {
-            return Ok(Lookup::Unbound);
-        };
-        let quoted_id = item.is_id_quoted.then(|| quote_request_id(&item.request_id));
-        let mut lookup = Lookup::Unbound;
-        for request_id in quoted_id.as_deref().into_iter().chain([item.request_id.as_str()]) {
-            let Some(binding) = records.find_binding(item.team_id, key.identity.id, request_id)?
-            else {
-                continue;
-            };
-            // Only release 0.1.0 wrote no attribution. In a later binding, quotes are part of the ID.
-            let is_other_id = request_id != item.request_id && binding.attribution.is_some();
-            if is_other_id && self.header.has_version_4() {
-                continue;
-            }
-            let leaf = binding.leaf_index;
-            let is_usable = !key.faulty_leaves.contains(leaf) && !key.voided_leaves.contains(leaf);
-            lookup = match binding.message_digest == item.message_digest.0 {
-                true if is_usable => Lookup::Bound { leaf },
-                true => Lookup::Unusable { leaf },
-                false => Lookup::Conflict,
-            };
-            if is_usable {
-                break;
-            }
-        }
-        Ok(lookup)
-    }
-
     /// Loads the index memory of these items into the CPU cache, with the misses overlapping.
     pub fn prefetch_items<'a>(
         &self,
@@ -82,7 +31,7 @@ impl LedgerState {
 
     /// Spends the leaf of `item`'s verdict, without looking its request ID up.
     pub fn spend_leaf(&mut self, session: u64, item: &SignItem) -> Result<(), CheckFailure> {
-        let (Verdict::Bind(leaf) | Verdict::Rebind(leaf)) = item.verdict else { return Ok(()) };
+        let Some(leaf) = item.verdict.get_new_leaf() else { return Ok(()) };
         ensure(self.teams.contains(item.team_id), CheckFailure::UnknownSubject)?;
         let wall_time_ms = self.header.clock.wall_time_ms;
         let key = self.get_key_mut(item.key_index)?;
@@ -188,7 +137,7 @@ impl LedgerState {
                 }
                 Err(error) => return Err(error.into()),
             },
-            Verdict::Bind(leaf) | Verdict::Rebind(leaf) => {
+            Verdict::Bind(leaf) | Verdict::Rebind(leaf) | Verdict::Replace { leaf, .. } => {
                 self.bind_leaf(fencing_token.counter, leaf, item, records)?;
                 (leaf, false)
             }
@@ -207,12 +156,7 @@ impl LedgerState {
         if records.is_speculative() {
             return Ok(self.spend_leaf(session, item)?);
         }
-        let replaced_leaf = match (self.look_up(item, records)?, &item.verdict) {
-            (Lookup::Unbound, Verdict::Bind(_)) => None,
-            (Lookup::Unusable { leaf }, Verdict::Rebind(_)) => Some(leaf),
-            _ if is_mutant!(TrustsDecisions) => None,
-            _ => return Err(CheckFailure::WrongBinding.into()),
-        };
+        let replaced_leaf = self.check_binding(item, records)?;
         let login = self.tokens.find_login(item.team_id, item.credential_id);
         let claims = login.map(|login| login.claims.clone()).unwrap_or_default();
         let data = encode_attributes(&item.annotations, &claims);
@@ -242,7 +186,7 @@ impl LedgerState {
     fn refuse_item(&mut self, item: &SignItem, failure: CheckFailure) -> Refusal {
         self.record_failure(failure, Some(item));
         let now_us = self.header.clock.elapsed_us;
-        if let Verdict::Bind(leaf) | Verdict::Rebind(leaf) = item.verdict
+        if let Some(leaf) = item.verdict.get_new_leaf()
             && let Ok(key) = self.get_key_mut(item.key_index)
             && leaf < key.get_certified_end()
         {

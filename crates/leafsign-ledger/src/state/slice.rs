@@ -77,23 +77,19 @@ impl SliceLayout {
         Ok(offset)
     }
 
-    /// Returns the leaf hashes of `subtrees`, up to the end of the first one's slice. Returns none
-    /// if the tree has no such subtree, or no stored leaves.
+    /// Returns the leaf hashes of `subtrees`, up to the end of the first one's slice, which is at
+    /// `slice_offset`. The tree must have stored leaves.
     pub fn read_leaf_hashes(
         self,
         archive: &ArchiveReader,
-        slice_offsets: &[u64],
+        slice_offset: u64,
         subtrees: Range<u32>,
     ) -> Result<Vec<u8>, StorageError> {
         let slice_len = self.get_subtrees_per_slice();
-        let offset = slice_offsets.get((subtrees.start / slice_len) as usize);
-        let Some(&offset) = offset.filter(|_| has_stored_leaves(self.0)) else {
-            return Ok(Vec::new());
-        };
         let start = subtrees.start % slice_len;
         let indices = start..start + (subtrees.len() as u32).min(slice_len - start);
         archive.read_blob_run(
-            (offset, self.get_roots_len()),
+            (slice_offset, self.get_roots_len()),
             self.get_subtree_leaves_len(),
             indices,
         )

@@ -5,6 +5,7 @@ use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
 use super::LedgerState;
+use super::certificate_hashes::TreeHashes;
 use super::check::{ApplyError, CheckFailure, ensure};
 use super::decision::KeyIndex;
 use super::key::{Key, Tree};
@@ -12,51 +13,87 @@ use super::records::{BlobKind, Records};
 use crate::migration::layouts::{decode_tree_block, encode_tree_block};
 use crate::storage::{ArchiveReader, MAX_BLOB_LEN, StorageError};
 
-/// The most encoded bytes of a tree with one slice, and so per slice.
-const MAX_SLICE_BYTES: usize = 40;
+/// The most encoded bytes of a certificate's hash, or of a tree with one slice, and so per slice.
+const MAX_ITEM_BYTES: usize = 40;
 
 /// The archive offset of each block of trees, by its key and its last tree's index.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TreeBlocks(RedBlackTreeMapSync<(KeyIndex, u32), u64>);
 
+/// One record with the offsets of old trees.
+#[derive(Clone, Copy, Debug)]
+pub struct TreeBlock {
+    pub offset: u64,
+    pub last_tree_index: u32,
+}
+
+pub struct BlockContent {
+    pub trees: Vec<(u32, Tree)>,
+    pub hashes: TreeHashes,
+}
+
 /// Where a tree's offsets are.
 #[derive(Clone, Debug)]
 pub enum TreeLocation {
     State(Tree),
-    Block { offset: u64, tree_index: u32, last_tree_index: u32 },
+    Block { block: TreeBlock, tree_index: u32 },
+}
+
+impl TreeBlocks {
+    /// Returns the block that would have `tree_index`, and the key's later ones.
+    pub fn list_from(
+        &self,
+        key_index: KeyIndex,
+        tree_index: u32,
+    ) -> impl Iterator<Item = TreeBlock> {
+        self.0.range((key_index, tree_index)..=(key_index, u32::MAX)).map(TreeBlock::from_entry)
+    }
+
+    /// Returns the key's last block that ends before `tree_index`.
+    pub fn find_before(&self, key_index: KeyIndex, tree_index: u32) -> Option<TreeBlock> {
+        self.0.range((key_index, 0)..(key_index, tree_index)).next_back().map(TreeBlock::from_entry)
+    }
+
+    pub fn find_last(&self, key_index: KeyIndex) -> Option<TreeBlock> {
+        self.find_before(key_index, u32::MAX)
+    }
+}
+
+impl TreeBlock {
+    fn from_entry((&(_, last_tree_index), &offset): (&(KeyIndex, u32), &u64)) -> Self {
+        Self { offset, last_tree_index }
+    }
+
+    pub fn read(self, archive: &ArchiveReader) -> Result<BlockContent, StorageError> {
+        // Before the read, so that a concurrent repair cannot pass outdated bytes.
+        archive.verify_placement(self.offset)?;
+        let bytes = archive.read_blob_of_kind(self.offset, BlobKind::Trees as u8)?;
+        let (trees, hashes) = decode_tree_block(&bytes).unwrap_or_default();
+        if trees.last().is_none_or(|(index, _)| *index != self.last_tree_index) {
+            return Err(archive.report_misplaced(self.offset));
+        }
+        Ok(BlockContent { trees, hashes })
+    }
 }
 
 impl TreeLocation {
     /// Returns `None` if the block has no certified tree of that index.
     pub fn read_tree(&self, archive: &ArchiveReader) -> Result<Option<Tree>, StorageError> {
-        let tree_index = match *self {
+        let (block, tree_index) = match *self {
             Self::State(ref tree) => return Ok(Some(tree.clone())),
-            Self::Block { tree_index, .. } => tree_index,
+            Self::Block { block, tree_index } => (block, tree_index),
         };
-        let tree = self.read_trees(archive)?.into_iter().find(|(index, _)| *index == tree_index);
+        let tree = block.read(archive)?.trees.into_iter().find(|(index, _)| *index == tree_index);
         Ok(tree.map(|(_, tree)| tree).filter(|tree| tree.certificate_offset.is_some()))
-    }
-
-    /// Returns every tree of the block with its index, and none for a tree of the state.
-    pub fn read_trees(&self, archive: &ArchiveReader) -> Result<Vec<(u32, Tree)>, StorageError> {
-        let Self::Block { offset, last_tree_index, .. } = *self else { return Ok(Vec::new()) };
-        // Before the read, so that a concurrent repair cannot pass outdated bytes.
-        archive.verify_placement(offset)?;
-        let bytes = archive.read_blob_of_kind(offset, BlobKind::Trees as u8)?;
-        let trees = decode_tree_block(&bytes).unwrap_or_default();
-        if trees.last().is_none_or(|(index, _)| *index != last_tree_index) {
-            return Err(archive.report_misplaced(offset));
-        }
-        Ok(trees)
     }
 
     /// Call it if the tree's records are not at its offsets. A block without an anchor may be another
     /// key's, so it is compared with a peer's copy.
     pub fn suspect_block(&self, archive: &ArchiveReader) {
-        if let Self::Block { offset, .. } = *self
-            && archive.is_unanchored(offset)
+        if let Self::Block { block, .. } = *self
+            && archive.is_unanchored(block.offset)
         {
-            archive.report_misplaced(offset);
+            archive.report_misplaced(block.offset);
         }
     }
 }
@@ -77,11 +114,8 @@ impl LedgerState {
         key_index: KeyIndex,
         tree_index: u32,
     ) -> Option<TreeLocation> {
-        let mut blocks = self.tree_blocks.0.range((key_index, tree_index)..=(key_index, u32::MAX));
-        match blocks.next() {
-            Some((&(_, last_tree_index), &offset)) => {
-                Some(TreeLocation::Block { offset, tree_index, last_tree_index })
-            }
+        match self.tree_blocks.list_from(key_index, tree_index).next() {
+            Some(block) => Some(TreeLocation::Block { block, tree_index }),
             None => self
                 .get_key(key_index)
                 .find_certified_tree(tree_index)
@@ -101,9 +135,15 @@ impl LedgerState {
         let trees = Vec::from_iter(trees.map(|(index, tree)| (*index, tree.clone())));
         let slice_count = trees.len() * key.get_layout().get_slice_count() as usize;
         let &(last_index, _) = trees.last().ok_or(CheckFailure::UnknownSubject)?;
-        ensure(slice_count < MAX_BLOB_LEN / MAX_SLICE_BYTES, CheckFailure::LeavesOverLimit)?;
-        let offset = records.append_blob(BlobKind::Trees, &encode_tree_block(&trees))?;
+        let hashes = self.certificate_hashes.list_block_hashes(key_index, last_index);
+        let item_count = slice_count + hashes.len();
+        ensure(item_count < MAX_BLOB_LEN / MAX_ITEM_BYTES, CheckFailure::LeavesOverLimit)?;
+        let offset = records.append_blob(BlobKind::Trees, &encode_tree_block(&trees, &hashes))?;
+        let key = self.get_key_mut(key_index)?;
         trees.iter().for_each(|(index, _)| _ = key.trees.remove_mut(index));
+        if let Some(previous) = self.tree_blocks.find_last(key_index) {
+            self.certificate_hashes.remove_archived(key_index, previous.last_tree_index);
+        }
         self.tree_blocks.0.insert_mut((key_index, last_index), offset);
         Ok(())
     }

@@ -12,6 +12,7 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::hmac;
 use bytes::Bytes;
 use leafsign_lms::{KeyParams, TreeSecret, TreeSummary, encode_hss_public_key, sign_message};
+use leafsign_protocol::is_mutant;
 use leafsign_protocol::signer::{MarkTag, TaggedMark};
 use leafsign_protocol::{Mark, encode};
 use sha2::{Digest, Sha256};
@@ -19,7 +20,7 @@ use zeroize::Zeroizing;
 
 pub use self::generation::{GeneratedKey, KeyOrigin, PartialKey};
 use crate::ReplicaError;
-use crate::state::KeyIdentity;
+use crate::state::{CertificateHash, KeyIdentity};
 
 /// The key that wraps master seeds. It is in no data directory and no backup.
 #[derive(Clone)]
@@ -97,15 +98,42 @@ impl KeyEncryptionKey {
         tree_index: u32,
         lower_nodes: &[u8],
     ) -> Result<Bytes, ReplicaError> {
+        self.sign_root(key, top_nodes, tree_index, lower_nodes).map(Bytes::from)
+    }
+
+    /// Returns the certificate of `lower_nodes` only if it has `expected_hash`, and so is the logged one.
+    /// Any other would be its top leaf's second signature, so it is zeroized here (I5).
+    pub(crate) fn recompute_certificate(
+        &self,
+        key: &KeyIdentity,
+        top_nodes: &[u8],
+        tree_index: u32,
+        lower_nodes: &[u8],
+        expected_hash: CertificateHash,
+    ) -> Option<Bytes> {
+        let certificate =
+            Zeroizing::new(self.sign_root(key, top_nodes, tree_index, lower_nodes).ok()?);
+        let is_logged = CertificateHash::from_certificate(&certificate) == expected_hash;
+        (is_logged || is_mutant!(ReleasesAnyRecomputedCertificate))
+            .then(|| Bytes::copy_from_slice(&certificate))
+    }
+
+    fn sign_root(
+        &self,
+        key: &KeyIdentity,
+        top_nodes: &[u8],
+        tree_index: u32,
+        lower_nodes: &[u8],
+    ) -> Result<Vec<u8>, ReplicaError> {
         let top_secret = self.unwrap_top_secret(key)?;
         let top_summary = parse_summary(&top_secret, top_nodes)?;
         let lower_summary =
             parse_summary(&top_secret.derive_child(tree_index, key.params.bottom()), lower_nodes)?;
-        sign_message(&top_secret, &top_summary, tree_index, &lower_summary.public_key())
-            .map(Bytes::from)
-            .map_err(|error| {
+        sign_message(&top_secret, &top_summary, tree_index, &lower_summary.public_key()).map_err(
+            |error| {
                 ReplicaError::Inconsistent(format!("cannot certify tree {tree_index}: {error}"))
-            })
+            },
+        )
     }
 
     /// Returns whether `key` unwraps, `top_nodes` are the summary of its public key, and its seed

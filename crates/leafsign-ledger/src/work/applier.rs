@@ -62,6 +62,7 @@ pub enum Read {
     CheckLeaf { to: ConnectionId, tree_id: TreeId, leaf_index: TreeLeafIndex },
     CheckTree(TreeId),
     Certify(Vec<TreeId>),
+    HashCertificates(super::TreeCursor),
     Export { caller: Caller, base: Option<Mark> },
     Archive { caller: Caller, checkpoint: Mark, range: Range<u64> },
     Status { recipient: StatusRecipient, status: Box<ReplicaStatus> },
@@ -113,6 +114,7 @@ impl Applier {
             archive: Mutex::new(archive.create_reader()),
             checkpoint_file: Mutex::new(CheckpointFile { generation, checkpoint }),
             computed_summaries: Default::default(),
+            tree_searches: Default::default(),
         });
         let (rates, archive_len, slot) = (KeyRates::new(&state), archive.len(), config.slot);
         let max_version = config.max_cluster_version;
@@ -156,7 +158,12 @@ impl Applier {
     }
 
     pub fn get_summary(&self) -> AppliedSummary {
+        let mut unknown_ranges = self.archive.list_unknown_ranges();
+        unknown_ranges.retain(|range| {
+            range.start < self.archive_len && !self.state.accepted_losses.covers_range(range)
+        });
         AppliedSummary {
+            unknown_ranges,
             generation: self.generation,
             mark: self.state.history.get_mark(),
             header: self.state.header,
@@ -356,13 +363,12 @@ impl Applier {
         for decision in &batch.decisions {
             let Decision::Sign(SignBatch { origin, items, .. }) = decision else { continue };
             let needs_reply = origin.slot == self.slot;
-            let is_binding =
-                |item: &&SignItem| matches!(item.verdict, Verdict::Bind(_) | Verdict::Rebind(_));
+            let is_binding = |item: &&SignItem| item.verdict.get_new_leaf().is_some();
             self.read_items_ahead(items.iter().filter(|item| {
                 is_binding(item) || (needs_reply && matches!(item.verdict, Verdict::Replay))
             }));
             for item in items.iter().filter(is_binding) {
-                self.state.look_up(item, &Records::Archive(&mut self.archive))?;
+                self.state.read_checked_records(item, &Records::Archive(&mut self.archive))?;
             }
         }
         Ok(())
@@ -397,6 +403,7 @@ impl Applier {
             Read::CheckLeaf { to, tree_id, leaf_index } => self.check_leaf(to, tree_id, leaf_index),
             Read::CheckTree(tree_id) => self.check_tree(tree_id),
             Read::Certify(tree_ids) => Some(self.certify_trees(tree_ids)),
+            Read::HashCertificates(cursor) => Some(self.hash_certificates(cursor)),
             Read::Export { caller, base } => Some(self.export_checkpoint(caller, base)?),
             Read::Archive { caller, checkpoint, range } => {
                 Some(self.read_archive(caller, &checkpoint, range)?)
@@ -418,7 +425,9 @@ impl Read {
     pub fn get_queue_kind(&self) -> JobQueueKind {
         match self {
             Self::Tree { .. } | Self::Leaves { .. } | Self::CheckTree(_) => JobQueueKind::Tree,
-            Self::CheckLeaf { .. } | Self::Certify(_) => JobQueueKind::Hash,
+            Self::CheckLeaf { .. } | Self::Certify(_) | Self::HashCertificates(_) => {
+                JobQueueKind::Hash
+            }
             Self::Export { .. } | Self::Archive { .. } => JobQueueKind::Export,
             Self::Status { .. } => JobQueueKind::Describe,
             Self::Prefix { .. } => JobQueueKind::Build,

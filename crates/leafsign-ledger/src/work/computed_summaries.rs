@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-/// A public key, and the tree and slice indexes of a signing tree, or `None` for the top tree.
-type SummaryId = (Bytes, Option<(u32, u32)>);
+/// A public key, and a signing tree's index with a range of its subtrees, or `None` for the top tree.
+type SummaryId = (Bytes, Option<(u32, [u32; 2])>);
 
 #[derive(Default)]
 pub struct ComputedSummaries {

@@ -12,9 +12,11 @@ use leafsign_protocol::signer::ReplicaMessage;
 use leafsign_protocol::{Address, ConnectionId, Mark, TreeId};
 use parking_lot::Mutex;
 
+use super::certificate_hashing::TreeCursor;
 use super::computed_summaries::ComputedSummaries;
+use super::tree_search::TreeSearches;
 use crate::ReplicaError;
-use crate::state::StateDigest;
+use crate::state::{HashedTrees, StateDigest};
 use crate::storage::{ArchiveReader, FileSystem, ScrubCursor};
 use crate::vault::{GeneratedKey, KeyEncryptionKey, PartialKey};
 
@@ -89,6 +91,7 @@ pub struct JobContext {
     /// Held while the file is written, so that an older state never replaces a newer one.
     pub(super) checkpoint_file: Mutex<CheckpointFile>,
     pub(super) computed_summaries: ComputedSummaries,
+    pub(super) tree_searches: TreeSearches,
 }
 
 /// What the checkpoint file holds. Exports use this copy, so damage to the file does not stop them.
@@ -122,6 +125,11 @@ pub enum JobOutput {
     TreeLost(TreeId),
     /// A tree has no certificate if the applied state does not allow one yet.
     Certified(Vec<(TreeId, Option<Bytes>)>),
+    /// `next_cursor` is `None` after the last key.
+    CertificatesHashed {
+        hashed_trees: Vec<HashedTrees>,
+        next_cursor: Option<TreeCursor>,
+    },
     KeyAdvanced {
         operation_id: u128,
         key: Box<PartialKey>,

@@ -10,6 +10,7 @@
 mod applier;
 mod apply_queue;
 mod audit;
+mod certificate_hashing;
 mod checkpoints;
 mod computed_summaries;
 mod describe;
@@ -19,6 +20,8 @@ mod prefix;
 mod scrub;
 mod slice_reader;
 mod snapshot;
+mod stored_tree;
+mod tree_search;
 mod trees;
 
 use std::sync::Arc;
@@ -27,6 +30,7 @@ use leafsign_protocol::Mark;
 
 pub use self::applier::{Applier, ApplyOutput, ApplyTask, Read};
 pub use self::apply_queue::ApplyQueue;
+pub use self::certificate_hashing::TreeCursor;
 pub use self::describe::AdminQuery;
 pub use self::jobs::{
     Caller, Job, JobContext, JobOutput, JobQueueKind, Metrics, StatusRecipient, Waiter,

@@ -14,7 +14,10 @@ use crate::storage::{ArchiveReader, StorageError};
 pub(super) struct SliceReader<'a> {
     pub archive: ArchiveReader,
     pub secret: &'a TreeSecret,
-    pub slice_offsets: &'a [u64],
+    /// `None` for a slice whose offset is lost.
+    pub slice_offsets: &'a [Option<u64>],
+    /// Of the record that has, or had, those offsets.
+    pub block_offset: u64,
 }
 
 impl SliceReader<'_> {
@@ -32,14 +35,17 @@ impl SliceReader<'_> {
         }
     }
 
-    /// Like [`SliceLayout::read_leaf_hashes`], but a misplaced record is a `DamagedRecord`.
+    /// Like [`SliceLayout::read_leaf_hashes`], but a misplaced record is a `DamagedRecord`. Returns none
+    /// if the tree has no such subtree, or no stored leaves.
     pub fn read_leaf_hashes(&self, subtrees: Range<u32>) -> Result<Vec<u8>, StorageError> {
         let (layout, node_len) = (self.get_layout(), self.get_node_len());
-        let leaf_hashes =
-            layout.read_leaf_hashes(&self.archive, self.slice_offsets, subtrees.clone())?;
         let (slice_len, mut roots) = (layout.get_subtrees_per_slice(), None);
+        if !has_stored_leaves(layout.0) || subtrees.start >= layout.0.subtree_count() {
+            return Ok(Vec::new());
+        }
+        let slice_offset = self.get_slice_offset(subtrees.start / slice_len)?;
+        let leaf_hashes = layout.read_leaf_hashes(&self.archive, slice_offset, subtrees.clone())?;
         for (index, hashes) in subtrees.zip(leaf_hashes.chunks(layout.get_subtree_leaves_len())) {
-            let slice_offset = self.slice_offsets[(index / slice_len) as usize];
             // The records of one slice have one format.
             let Some(offset) = layout.find_unanchored_leaves(&self.archive, slice_offset, index)
             else {
@@ -60,15 +66,20 @@ impl SliceReader<'_> {
         Ok(leaf_hashes)
     }
 
+    pub fn get_slice_offset(&self, slice_index: u32) -> Result<u64, StorageError> {
+        self.slice_offsets[slice_index as usize]
+            .ok_or_else(|| self.archive.report_placeholder(self.block_offset))
+    }
+
     /// Like [`Self::read_roots`], but only from their record.
     pub fn read_root_record(&self, slice_index: u32) -> Result<Vec<u8>, StorageError> {
-        let (layout, offset) = (self.get_layout(), self.slice_offsets[slice_index as usize]);
+        let (layout, offset) = (self.get_layout(), self.get_slice_offset(slice_index)?);
         let roots = self.archive.read_blob(offset)?;
         let mut pairs = layout.locate_subtrees(slice_index).zip(roots.chunks(self.get_node_len()));
         let is_own_root = |(index, root): (u32, &[u8])| {
-            let hashes =
-                layout.read_leaf_hashes(&self.archive, self.slice_offsets, index..index + 1);
-            hashes.is_ok_and(|hashes| self.has_root(index, &hashes, root))
+            let read_hashes = || layout.read_leaf_hashes(&self.archive, offset, index..index + 1);
+            (has_stored_leaves(layout.0)
+                && read_hashes().is_ok_and(|hashes| self.has_root(index, &hashes, root)))
                 || Subtree::compute(self.secret, index, Checkpoints::None).root() == root
         };
         if self.archive.is_unanchored(offset) && !pairs.any(is_own_root) {

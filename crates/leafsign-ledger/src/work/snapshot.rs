@@ -23,6 +23,8 @@ pub struct AppliedSummary {
     pub archive_len: u64,
     /// The growth of the log or of the archive since the last checkpoint, whichever is larger.
     pub unsaved_bytes: u64,
+    /// The records that are lost with their index, and whose loss no operator has accepted.
+    pub unknown_ranges: Vec<std::ops::Range<u64>>,
     pub key_count: usize,
     pub members: Arc<Members>,
     pub sessions: Arc<Sessions>,

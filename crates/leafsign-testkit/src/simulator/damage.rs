@@ -2,9 +2,11 @@
 
 use leafsign_ledger::state::BlobKind;
 use leafsign_ledger::storage::{Archive, FileSystem, Record, StorageError, parse_records_at};
+use leafsign_protocol::operator::OperatorRequest;
 use leafsign_protocol::{Mark, Slot};
 
 use super::network::NodeId;
+use super::report::Violation;
 use super::world::World;
 
 const SEGMENT_HEADER_LEN: u64 = 32;
@@ -41,7 +43,21 @@ impl World {
         self.checker.causes.has_damaged_segment |= name.contains("archive-0");
     }
 
-    /// Follows the advice for a record that is lost with its index: moves the directory of each replica
+    /// Runs `cluster accept-lost-records`, if the leader's status advises it. Returns whether it succeeded.
+    /// It ignores a false report, so that the outage fails the case.
+    pub fn accept_lost_records(&mut self) -> Result<bool, Violation> {
+        let leader = self.list_statuses().find(|status| status.leader == Some(status.id.slot));
+        let Some((slot, ranges)) = leader.map(|it| (it.id.slot, it.lost_ranges.0.clone())) else {
+            return Ok(false);
+        };
+        if ranges.is_empty() || !self.checker.causes.has_damaged_index {
+            return Ok(false);
+        }
+        self.checker.count_event("loss_acceptances");
+        Ok(self.call_replica(slot, OperatorRequest::AcceptLostRecords { ranges })?.is_ok())
+    }
+
+    /// Follows the advice for a record that is lost with its index at cluster version 4: moves the directory of each replica
     /// that reports one aside. It ignores a false report, so that the outage fails the case.
     ///
     /// No slot may need that twice. Returns whether it added one to `erased_slots`.
@@ -49,6 +65,7 @@ impl World {
         let slots = Vec::from_iter(self.list_statuses().filter_map(|status| {
             let (offset, mark) = (status.unindexed_archive_offset.0?, status.applied?);
             let is_lost = self.checker.causes.has_damaged_index
+                && status.cluster_version == 4
                 && !erased_slots.contains(&status.id.slot)
                 && status.missing_replicas.is_empty()
                 && !self.has_intact_record(mark, offset);
@@ -97,13 +114,23 @@ impl World {
         slots: &[Slot],
         blob_kinds: &[BlobKind],
     ) -> Result<(), StorageError> {
+        self.damage_selected_blobs(slots, |offset, kind| {
+            offset >= min_offset && blob_kinds.iter().any(|blob_kind| kind == *blob_kind as u8)
+        })
+    }
+
+    /// As [`Self::damage_replica_blobs`], for the blobs whose offset and kind `is_selected` accepts.
+    pub fn damage_selected_blobs(
+        &mut self,
+        slots: &[Slot],
+        mut is_selected: impl FnMut(u64, u8) -> bool,
+    ) -> Result<(), StorageError> {
         let process = self.replicas.values().next().and_then(|replica| replica.process.as_ref());
         let archive = process.expect("it runs").workers.applier.get_archive();
         let records = archive.create_reader().read_raw(0, archive.len(), usize::MAX)?;
         for item in parse_records_at(&records, 0) {
             if let (range, Record::Blob { kind, .. }) = item?
-                && range.start as u64 >= min_offset
-                && blob_kinds.iter().any(|blob_kind| kind == *blob_kind as u8)
+                && is_selected(range.start as u64, kind)
             {
                 self.flip_archive_bit(slots, range.start as u64);
             }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use leafsign_ledger::consensus;
-use leafsign_ledger::state::{AdminEvent, Batch, Decision, EpochCause, Restore, Verdict};
+use leafsign_ledger::state::{AdminEvent, Batch, Decision, EpochCause, Restore};
 use leafsign_protocol::{Epoch, Mark, SessionId};
 
 pub struct Entry {
@@ -186,7 +186,7 @@ impl History {
                     .values()
                     .any(|counter| *counter == batch.fencing_token.counter);
                 for item in &batch.items {
-                    if let Verdict::Bind(leaf) | Verdict::Rebind(leaf) = item.verdict {
+                    if let Some(leaf) = item.verdict.get_new_leaf() {
                         let bindings =
                             self.bindings.entry((item.request_id.to_string(), leaf)).or_default();
                         bindings.push(Binding { mark, is_token_current });

@@ -1,7 +1,10 @@
 //! Damage on every replica costs only the requests whose records no replica has.
 
+mod certificates;
+mod lost_indexes;
+
 use leafsign_ledger::Policy;
-use leafsign_ledger::state::BlobKind;
+use leafsign_ledger::state::{BlobKind, CLUSTER_VERSION};
 use leafsign_protocol::{ErrorCode, Slot};
 use leafsign_testkit::simulator::{
     Answer, Build, Fault, MAIN_KEY, NodeId, Request, Settings, World, run_scenario,
@@ -17,6 +20,11 @@ fn create_checkpointing_settings() -> Settings {
         Settings { log_segment_len: 32 << 20, log_retention_len: 0, ..create_settings() };
     settings.timing.checkpoint_interval_ms = 500;
     settings
+}
+
+/// The state then has no hash of a certificate, and no placeholder has unknown requests.
+fn create_version_4_settings() -> Settings {
+    Settings { first_version: 4, ..create_checkpointing_settings() }
 }
 
 /// Signs `COUNT` requests, and waits until a checkpoint covers them.
@@ -223,9 +231,10 @@ fn signs_with_leaf_hashes_that_no_replica_has() {
 /// Asserts that a key with `params` still signs after every replica has lost its blobs of `blob_kinds`.
 fn assert_signs_without(world: &mut World, params: &str, blob_kinds: &[BlobKind]) -> Outcome {
     let [request] = sign_requests(world)?;
-    // A tree without its certificate is skipped and answers no retry, so `MAIN_KEY` keeps its own.
+    // A tree without its certificate and its hash answers no retry, so `MAIN_KEY` keeps its own.
     let other_key_offset = world.get_archive_len(Slot(0));
-    let is_certificate_lost = blob_kinds.iter().any(|kind| matches!(kind, BlobKind::Certificate));
+    let is_certificate_lost = blob_kinds.contains(&BlobKind::Certificate)
+        && world.list_statuses().all(|status| status.cluster_version == 4);
     create_key(world, "other", params)?;
     // The first request certifies a tree.
     sign(world, "other")?;
@@ -272,17 +281,19 @@ fn signs_after_the_loss_of_any_two_kinds_of_records_of_a_tree() {
     let settings = &create_checkpointing_settings();
     assert_passes(settings, |world| assert_signs_without(world, "h5w2", &[Summary, Leaves]));
     assert_passes(settings, |world| assert_signs_without(world, "h5w2/h5w2", &[Summary, Leaves]));
-    assert_passes(settings, |world| {
-        assert_signs_without(world, "h5w2/h5w2", &[Summary, Certificate])
-    });
-    assert_passes(settings, |world| {
-        assert_signs_without(world, "h5w2/h5w2", &[Leaves, Certificate])
-    });
+    for settings in [settings, &create_version_4_settings()] {
+        assert_passes(settings, |world| {
+            assert_signs_without(world, "h5w2/h5w2", &[Summary, Certificate])
+        });
+        assert_passes(settings, |world| {
+            assert_signs_without(world, "h5w2/h5w2", &[Leaves, Certificate])
+        });
+    }
 }
 
 #[test]
 fn binds_no_request_in_a_tree_that_every_replica_reports_as_lost() {
-    assert_passes(&create_checkpointing_settings(), |world| {
+    assert_passes(&create_version_4_settings(), |world| {
         sign_requests::<1>(world)?;
         world.damage_blobs(&[BlobKind::Certificate]).unwrap();
         kill(world, vec![NodeId::Signer(0)], 100);
@@ -306,26 +317,39 @@ fn retry_without_certificate(world: &mut World) -> Outcome<bool> {
     Ok(matches!(world.call_signer(0, request, 3000)?, Some(Answer::Signature(..))))
 }
 
+/// Nothing then shows which root its top leaf has signed.
 #[test]
-fn skips_a_tree_instead_of_signing_its_lost_certificate_again() {
-    assert_passes(&create_checkpointing_settings(), |world| {
-        retry_without_certificate(world).map(drop)
+fn shows_limit_skips_a_tree_whose_certificate_is_lost_before_it_has_a_hash() {
+    assert_passes(&create_version_4_settings(), |world| {
+        assert!(!retry_without_certificate(world)?);
+        Ok(())
     });
 }
 
+/// Another history may have certified them, so they are never built again.
 #[test]
-#[should_panic(expected = "known issue: a retry fails without its tree's certificate")]
-fn known_issue_answers_a_retry_whose_certificate_no_replica_has() {
+fn skips_the_uncertified_trees_whose_roots_are_lost() {
     assert_passes(&create_checkpointing_settings(), |world| {
-        let is_signed = retry_without_certificate(world)?;
-        assert!(is_signed, "known issue: a retry fails without its tree's certificate");
-        Ok(())
+        create_key(world, "other", "h10w2/h5w2")?;
+        let signed = world.create_sign_request("other");
+        assert_signed(world, &signed)?;
+        world.run_for(2000)?;
+        // Only the first of the built trees have a certificate.
+        world.damage_blobs(&[BlobKind::Summary, BlobKind::Leaves, BlobKind::Certificate]).unwrap();
+        kill(world, vec![NodeId::Signer(0)], 100);
+        world.run_for(2000)?;
+        for _ in 0..200 {
+            assert!(try_sign_with_key_within(world, "other", 60_000)?);
+        }
+        let status = get_key_status(world, "other")?;
+        assert!(status.skipped > 0 && status.skipped % 32 == 0, "{status:?}");
+        assert_signed(world, &signed)
     });
 }
 
 #[test]
 fn skips_only_the_unspent_leaves_of_trees_whose_records_are_all_lost() {
-    assert_passes(&create_checkpointing_settings(), |world| {
+    assert_passes(&create_version_4_settings(), |world| {
         create_key(world, "other", "h10w2/h5w2")?;
         let signed = world.create_sign_request("other");
         sign(world, "other")?;
@@ -361,7 +385,7 @@ fn signs_with_a_lost_tree_whose_summary_the_signer_has() {
 
 #[test]
 fn skips_no_tree_that_an_absent_replica_has() {
-    assert_passes(&create_checkpointing_settings(), |world| {
+    assert_passes(&create_version_4_settings(), |world| {
         create_key(world, "other", "h5w2/h5w2")?;
         sign(world, "other")?;
         world.run_for(2000)?;
@@ -427,24 +451,6 @@ fn keeps_a_signer_in_service_if_leaf_hashes_of_a_faulty_tree_are_damaged() {
     });
 }
 
-#[test]
-#[should_panic(expected = "known issue: nothing signs if no replica has a record or its index")]
-fn known_issue_signs_with_a_new_key_after_the_loss_of_a_record_and_its_index() {
-    assert_passes(&create_checkpointing_settings(), |world| {
-        let [lost, _] = sign_requests(world)?;
-        // The lost record is older than this key, so it is not one of its bindings.
-        create_key(world, "other", "h5w2")?;
-        world.run_for(2000)?;
-        damage_all_copies(world, &lost);
-        world.list_slots().into_iter().for_each(|slot| damage_indexes(world, slot));
-        kill(world, list_replicas(world), 100);
-        world.run_for(OBSERVATION_MS)?;
-        let is_signed = try_sign(world, 0, "other", 10_000)?;
-        assert!(is_signed, "known issue: nothing signs if no replica has a record or its index");
-        Ok(())
-    });
-}
-
 /// Returns whether a retry in an archived tree succeeds after `replica_count` replicas have lost the
 /// record with that tree's offsets.
 fn retry_without_tree_offsets(world: &mut World, replica_count: usize) -> Outcome<bool> {
@@ -469,16 +475,6 @@ fn retry_without_tree_offsets(world: &mut World, replica_count: usize) -> Outcom
 fn answers_a_retry_whose_tree_offsets_one_replica_has() {
     assert_passes(&create_checkpointing_settings(), |world| {
         assert!(retry_without_tree_offsets(world, 2)?);
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "known issue: a retry fails without its archived tree's offsets")]
-fn known_issue_answers_a_retry_whose_tree_offsets_no_replica_has() {
-    assert_passes(&create_checkpointing_settings(), |world| {
-        let is_signed = retry_without_tree_offsets(world, 3)?;
-        assert!(is_signed, "known issue: a retry fails without its archived tree's offsets");
         Ok(())
     });
 }
@@ -529,22 +525,24 @@ fn applies_a_late_rebind() {
 
 #[test]
 fn applies_the_rebind_of_a_lost_binding() {
-    assert_passes(&create_checkpointing_settings(), |world| {
-        assert!(try_apply_late_rebind(world, true)?);
-        // Each majority signs, so the late follower serves too.
-        for node in list_replicas(world) {
-            isolate(world, vec![node], 20_000);
-            assert!(try_sign_within(world, 10_000)?);
-            world.wait_for_recovery()?;
-        }
-        assert_eq!(world.list_exit_errors(), []);
-        Ok(())
-    });
+    for settings in [create_checkpointing_settings(), create_version_4_settings()] {
+        assert_passes(&settings, |world| {
+            assert!(try_apply_late_rebind(world, true)?);
+            // Each majority signs, so the late follower serves too.
+            for node in list_replicas(world) {
+                isolate(world, vec![node], 20_000);
+                assert!(try_sign_within(world, 10_000)?);
+                world.wait_for_recovery()?;
+            }
+            assert_eq!(world.list_exit_errors(), []);
+            Ok(())
+        });
+    }
 }
 
 #[test]
 fn repeats_the_catch_up_past_a_rebind_until_a_checkpoint_is_confirmed() {
-    assert_passes(&create_checkpointing_settings(), |world| {
+    assert_passes(&create_version_4_settings(), |world| {
         let request = bind_faulty_leaf(world)?;
         let nodes = rank_replicas(world);
         isolate(world, vec![nodes[2]], 3000);
@@ -582,11 +580,10 @@ fn replays_a_rebind() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a rebind of a lost binding stops a majority")]
-fn known_issue_replays_the_rebind_of_a_lost_binding() {
+fn replays_the_rebind_of_a_lost_binding() {
     assert_passes(&create_settings(), |world| {
-        let is_signed = try_replay_rebind(world, true)?;
-        assert!(is_signed, "known issue: a rebind of a lost binding stops a majority");
+        assert!(try_replay_rebind(world, true)?);
+        assert!(world.list_statuses().all(|status| status.last_refused_index.is_none()));
         Ok(())
     });
 }
@@ -618,9 +615,9 @@ fn recover_unindexed_record(world: &mut World, copy_count: usize) -> Outcome {
 }
 
 #[test]
-fn reports_the_loss_of_a_record_and_its_index_until_a_restore() {
-    assert_passes(&create_checkpointing_settings(), |world| recover_unindexed_record(world, 1));
-    assert_passes(&create_checkpointing_settings(), |world| recover_unindexed_record(world, 3));
+fn reports_the_loss_of_a_record_and_its_index_at_version_4_until_a_restore() {
+    assert_passes(&create_version_4_settings(), |world| recover_unindexed_record(world, 1));
+    assert_passes(&create_version_4_settings(), |world| recover_unindexed_record(world, 3));
 }
 
 #[test]

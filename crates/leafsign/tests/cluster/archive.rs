@@ -1,5 +1,7 @@
 //! The archive in running replicas: its scrub and repair, its filters, and audit searches.
 
+mod lost_records;
+
 use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
@@ -13,7 +15,7 @@ use leafsign_protocol::http::CreateKeyBody;
 use leafsign_testkit::cluster::{Node, wait_until};
 
 use crate::recovery_fixture::RecordedCluster;
-use crate::signing_fixture::{Fixture, create_builder};
+use crate::signing_fixture::{Fixture, collect_distinct_leaves, create_builder};
 
 const SEGMENT_HEADER_LEN: usize = 32;
 

@@ -12,8 +12,10 @@ mod certification;
 mod checkpoints;
 mod entry;
 mod full_ledger;
+mod hash_supply;
 mod leases;
 mod logins;
+mod lost_records;
 mod lost_trees;
 mod maintenance;
 mod move_destination;
@@ -49,6 +51,7 @@ pub use self::admin::check_key_request;
 use self::certification::Certification;
 use self::checkpoints::CheckpointSchedule;
 use self::entry::EntryBuilder;
+use self::hash_supply::HashSupply;
 use self::leases::Leases;
 use self::lost_trees::LostTrees;
 use self::maintenance::KeySweep;
@@ -123,6 +126,7 @@ pub struct Leader {
     rule_index: rule_index::RuleIndex,
     revocations: Revocations,
     certification: Certification,
+    hash_supply: HashSupply,
     reserving: Reserving,
     store_commands: StoreCommands,
     sessions: SessionMonitor,
@@ -185,6 +189,7 @@ impl Leader {
             rule_index: Default::default(),
             revocations: Revocations::default(),
             certification: Certification::new(&state),
+            hash_supply: HashSupply::default(),
             reserving: Reserving::new(&state, context.config.policy.reserved_seconds),
             store_commands: StoreCommands::default(),
             sessions: SessionMonitor::default(),

@@ -16,8 +16,8 @@ use super::{
     Context, Leader, MAX_UNAPPLIED_BYTES, admin, maintenance, store_commands, tokens, trees,
 };
 use crate::replica::messages::Request;
-use crate::state::{Answer, Decision, Origin, Seal, StateDigest};
-use crate::work::AppliedSummary;
+use crate::state::{Answer, Decision, HashedTrees, Origin, Seal, StateDigest};
+use crate::work::{AppliedSummary, TreeCursor};
 use crate::{KeyEncryptionKey, ReplicaError};
 
 /// What the replica knows of the whole cluster, for the leader's periodic decisions.
@@ -109,6 +109,21 @@ impl Leader {
 
     pub fn store_certificates(&mut self, certificates: Vec<(TreeId, Option<Bytes>)>) {
         self.certification.store_certificates(&mut self.entry, certificates);
+    }
+
+    /// Returns where the next job that hashes old certificates starts. [`Self::supply_hashes`] must follow.
+    pub fn start_hashing(&mut self) -> Option<TreeCursor> {
+        self.hash_supply.start_job(&self.entry)
+    }
+
+    pub fn supply_hashes(
+        &mut self,
+        hashed_trees: Vec<HashedTrees>,
+        next_cursor: Option<TreeCursor>,
+    ) {
+        if !self.is_sealing() {
+            self.hash_supply.finish_job(&mut self.entry, hashed_trees, next_cursor);
+        }
     }
 
     /// Stops deciding.
@@ -204,6 +219,9 @@ impl Leader {
                     "the archive's verification has advanced; check `leafsign cluster status`";
                 let result = (is_logged || can_anchor).then_some(()).ok_or(cause.into());
                 entry.answer(origin, Answer::Operator(result));
+            }
+            Request::AcceptLostRecords { ranges, .. } => {
+                super::lost_records::decide_acceptance(entry, context.summary, origin, ranges)
             }
             Request::RecordBackup { index, wall_time_ms } => {
                 entry.decide(Decision::RecordBackup { index, wall_time_ms });

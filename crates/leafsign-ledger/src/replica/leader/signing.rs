@@ -19,8 +19,7 @@ pub(super) fn list_bound_ids(hasher: &FixedState, batch: &Batch) -> Vec<u64> {
         Decision::Sign(batch) => batch.items.as_slice(),
         _ => &[],
     });
-    let bindings =
-        items.filter(|item| matches!(item.verdict, Verdict::Bind(_) | Verdict::Rebind(_)));
+    let bindings = items.filter(|item| item.verdict.get_new_leaf().is_some());
     bindings.map(|item| hash_id(hasher, item)).collect()
 }
 
@@ -92,6 +91,7 @@ impl Leader {
         if self.entry.get_state().sessions.open.get(&session).is_none() {
             return self.entry.answer(batch.origin, Answer::StaleFencingToken);
         }
+        let has_version_5 = self.entry.get_state().header.has_version_5();
         let mut used_keys = Vec::new();
         for (item, lookup) in batch.items.iter_mut().zip(lookups.iter().copied()) {
             // The lookup precedes every limit, so a frozen or exhausted key still answers a retry.
@@ -102,12 +102,16 @@ impl Leader {
             {
                 continue;
             }
-            item.verdict = match self.choose_leaf(summary, session, item, id, signer_index) {
-                Ok(leaf) if lookup == Lookup::Unbound => Verdict::Bind(leaf),
-                Ok(leaf) => Verdict::Rebind(leaf),
-                Err(verdict) => verdict,
-            };
-            if let Verdict::Bind(_) | Verdict::Rebind(_) = item.verdict {
+            item.verdict =
+                match (self.choose_leaf(summary, session, item, id, signer_index), lookup) {
+                    (Ok(leaf), Lookup::Unusable { leaf: replaced_leaf }) if has_version_5 => {
+                        Verdict::Replace { leaf, replaced_leaf }
+                    }
+                    (Ok(leaf), Lookup::Unusable { .. }) => Verdict::Rebind(leaf),
+                    (Ok(leaf), _) => Verdict::Bind(leaf),
+                    (Err(verdict), _) => verdict,
+                };
+            if item.verdict.get_new_leaf().is_some() {
                 self.entry.spend_leaf(session, item);
                 self.bound_ids.insert(id);
                 self.batch_ids.push(id);

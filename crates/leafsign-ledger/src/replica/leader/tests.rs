@@ -43,6 +43,7 @@ impl Harness {
     fn from_fixture(applied: Fixture, policy: Policy) -> Self {
         let state = &applied.state;
         let summary = AppliedSummary {
+            unknown_ranges: Vec::new(),
             call_time_ms: 0,
             generation: 0,
             mark: state.history.get_mark(),

@@ -204,6 +204,14 @@ fn create_log() -> Vec<Entry> {
         Decision::CheckDigest(StateDigest { mark: fixture.get_mark(), digest: [6; 32] }),
         Decision::CloseSession { session_id: SessionId(1) },
     ]);
+    let hashes =
+        [0, 1].map(|index| (index, CertificateHash::from_certificate(&[index as u8]))).into();
+    let trees = HashedTrees { key_index: KEY, tree_indexes: 0..2, hashes };
+    let ranges = vec![1..3, 2..4];
+    fixture.apply_valid([
+        Decision::SupplyCertificateHashes(trees),
+        Decision::AcceptLostRecords { ranges, description: "accept".into() },
+    ]);
     fixture.apply_valid([Decision::CheckCounters(fixture.state.compute_counter_checksum())]);
     // The first outcome is removed at once.
     fixture.apply_valid([0, fixture.wall_time_ms].map(|started_at_ms| {

@@ -1,8 +1,10 @@
+mod certificate_hashes;
 mod checks;
 mod damaged_restore;
 pub mod fixture;
 mod golden_log;
 mod history;
+mod lost_records;
 mod misplaced_blobs;
 mod recording;
 mod sectors;

@@ -69,8 +69,8 @@ impl TreeCursor {
         (self.pending_trees, self.next_tree_index) =
             match state.locate_certified_tree(key_index, tree_index) {
                 // A block after the prefix has an anchor, but its trees' records may have none.
-                Some(location @ TreeLocation::Block { last_tree_index, .. }) => {
-                    (location.read_trees(archive)?, Some(u64::from(last_tree_index) + 1))
+                Some(TreeLocation::Block { block, .. }) => {
+                    (block.read(archive)?.trees, Some(u64::from(block.last_tree_index) + 1))
                 }
                 _ => {
                     let trees = state.get_key(key_index).trees.iter();
@@ -140,7 +140,9 @@ impl KeyCheck<'_> {
         slice_offsets: &[u64],
         slice_index: u32,
     ) -> Result<Vec<u8>, ReplicaError> {
-        let reader = SliceReader { archive: self.archive.clone(), secret, slice_offsets };
+        let slice_offsets = &Vec::from_iter(slice_offsets.iter().copied().map(Some));
+        let reader =
+            SliceReader { archive: self.archive.clone(), secret, slice_offsets, block_offset: 0 };
         reader.read_leaf_hashes(self.key.get_layout().locate_subtrees(slice_index))?;
         Ok(reader.read_root_record(slice_index)?)
     }

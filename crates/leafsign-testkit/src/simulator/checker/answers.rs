@@ -197,6 +197,11 @@ impl Checker {
             false => (second, first),
         };
         if self.history.is_ancestor(older.binding, newer.binding) {
+            let decisions = self.history.list_decisions_backward(newer.binding);
+            let mut later = decisions.take_while(|(entry, _)| entry.parent >= Some(older.binding));
+            if later.any(|(_, decision)| matches!(decision, Decision::AcceptLostRecords { .. })) {
+                return Some("AcceptedLoss");
+            }
             let voided_indexes = &self.history.get_outline(newer.binding).voided_indexes;
             return voided_indexes
                 .iter()
@@ -237,6 +242,27 @@ impl Checker {
         Ok(())
     }
 
+    /// Returns whether the history up to `last` skips a tree, and none that was certified at cluster
+    /// version 5. The seed and the hash of the certificate replace every record of such a tree.
+    fn skips_only_unhashed_trees(&self, last: Mark) -> bool {
+        let (mut skipped_trees, mut is_hashed_tree_skipped) = (BTreeSet::new(), false);
+        for (_, decision) in self.history.list_decisions_backward(last) {
+            match decision {
+                Decision::SkipTree { key_index, tree_index, .. } => {
+                    skipped_trees.insert((key_index, tree_index));
+                }
+                Decision::StoreCertificate { key_index, tree_index, .. } => {
+                    is_hashed_tree_skipped |= skipped_trees.contains(&(key_index, tree_index));
+                }
+                Decision::RaiseVersion { cluster_version: 5.. } if is_hashed_tree_skipped => {
+                    return false;
+                }
+                _ => {}
+            }
+        }
+        !skipped_trees.is_empty()
+    }
+
     fn check_status(
         &mut self,
         status: &KeyStatus,
@@ -269,11 +295,8 @@ impl Checker {
             self.count_event("exemption.UnreportedStoreRollback");
         }
         let has_cold_start = self.history.get_outline(observation.mark).cold_start_count > 0;
-        let has_lost_tree = || {
-            let mut decisions = self.history.list_decisions_backward(observation.mark);
-            self.causes.has_damaged_segment
-                && decisions.any(|(_, decision)| matches!(decision, Decision::SkipTree { .. }))
-        };
+        let has_lost_tree =
+            || self.causes.has_damaged_segment && self.skips_only_unhashed_trees(observation.mark);
         let is_correct = spent + skipped + leased + remaining == capacity
             && spent + skipped_by_restore >= used_count
             && (has_cold_start || skipped_by_restore == 0)
@@ -287,8 +310,19 @@ impl Checker {
             self.count_event("status_reads_with_faulty_tree");
         }
         let request_count = self.request_ids.get(&status.name).map_or(0, BTreeSet::len) as u64;
-        ensure(spent <= request_count, Property::Idempotence, || {
-            format!("{request_count} requests spent {spent} leaves of key {}", status.name)
-        })
+        // Each lost binding has at least 64 bytes, and its retry can spend one more leaf.
+        let count_lost_bindings = || -> u64 {
+            let decisions = self.history.list_decisions_backward(observation.mark);
+            let ranges = decisions.flat_map(|(_, decision)| match decision {
+                Decision::AcceptLostRecords { ranges, .. } => ranges.as_slice(),
+                _ => &[],
+            });
+            ranges.map(|range| (range.end - range.start) / 64).sum()
+        };
+        ensure(
+            spent <= request_count || spent <= request_count + count_lost_bindings(),
+            Property::Idempotence,
+            || format!("{request_count} requests spent {spent} leaves of key {}", status.name),
+        )
     }
 }

@@ -5,9 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use leafsign_ledger::consensus;
-use leafsign_ledger::state::{
-    AdminEvent, Batch, Decision, EpochCause, EpochStart, KeyIndex, Verdict,
-};
+use leafsign_ledger::state::{AdminEvent, Batch, Decision, EpochCause, EpochStart, KeyIndex};
 use leafsign_protocol::{Mark, MessageDigest, Sectors};
 
 use super::{Checker, KeyRecord, get_generation};
@@ -132,7 +130,7 @@ impl Checker {
                 }
                 Decision::Sign(batch) => {
                     for item in batch.items {
-                        if let Verdict::Bind(leaf) | Verdict::Rebind(leaf) = item.verdict {
+                        if let Some(leaf) = item.verdict.get_new_leaf() {
                             let key = self.get_key(mark, item.key_index);
                             key.bound_leaves.insert(leaf);
                             key.bound_ids.insert(item.request_id.into());

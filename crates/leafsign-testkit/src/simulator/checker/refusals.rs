@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use leafsign_ledger::state::{AdminEvent, Decision, KeyIndex, Verdict};
+use leafsign_ledger::state::{AdminEvent, Decision, KeyIndex};
 use leafsign_protocol::{ErrorCode, Mark};
 
 use super::{Checker, KeyRecord, get_generation};
@@ -68,7 +68,7 @@ impl Checker {
                 }
                 Decision::Sign(batch) => {
                     for item in batch.items.iter().filter(|item| item.key_index == index) {
-                        if let Verdict::Bind(leaf) | Verdict::Rebind(leaf) = item.verdict {
+                        if let Some(leaf) = item.verdict.get_new_leaf() {
                             used_leaves.insert(leaf);
                         }
                     }

@@ -7,6 +7,7 @@ mod backup_location;
 mod bootstrap;
 mod init;
 mod links;
+mod lost_records;
 pub mod receipt;
 mod restore;
 pub mod status;
@@ -40,6 +41,8 @@ enum Command {
     VerifyBackup(verify_backup::Args),
     /// Accept old records that have failed their verification, if no replica or backup has intact ones
     AcceptArchive(accept_archive::Args),
+    /// Let keys sign again after records were lost with their index; their retries then get new leaves
+    AcceptLostRecords(lost_records::Args),
     /// Fill a stopped replica's empty data directory from a backup
     Restore(restore::Args),
     /// Revoke a lost machine's certificates, and write the files for its successor
@@ -67,6 +70,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
             Command::VerifyBackup(args) => {
                 tokio::task::block_in_place(|| verify_backup::run(args, options))
             }
+            Command::AcceptLostRecords(args) => lost_records::run(args, options).await,
             Command::AcceptArchive(args) => accept_archive::run(args, options).await,
             Command::Restore(args) => restore::run(args, options).await,
             Command::Replace(args) => init::run_replace(args, options).await,

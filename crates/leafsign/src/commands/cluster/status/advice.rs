@@ -10,6 +10,7 @@ use leafsign_protocol::{LogPosition, Slot};
 
 use super::archive::describe_unverified_archive;
 use super::{ReplicaRow, State};
+use crate::commands::cluster::lost_records::describe_lost_records;
 
 pub fn assess_cluster(
     replicas: &[ReplicaRow],
@@ -18,6 +19,10 @@ pub fn assess_cluster(
     stores: &[StoreStatus],
 ) -> (State, Option<String>) {
     let (state, advice) = assess_quorum(replicas, statuses, signers, stores);
+    if let (State::Ready | State::Degraded, Some(loss)) = (state, describe_lost_records(statuses)) {
+        let advice = advice.map_or(loss.clone(), |advice| format!("{loss} Also: {advice}"));
+        return (State::Degraded, Some(advice));
+    }
     let Some(damage) = describe_unindexed_records(statuses) else { return (state, advice) };
     // A replica with such a record can vote, but finishes no lookup and no restore.
     let can_bind = statuses.iter().any(|status| {

@@ -253,6 +253,7 @@ pub(super) mod tests {
             ledger_time_ms: Default::default(),
             unindexed_archive_offset: Default::default(),
             archive_verification: Default::default(),
+            lost_ranges: Default::default(),
             unretired_stores: Default::default(),
         };
         edit(&mut status);

@@ -1,9 +1,11 @@
+use std::sync::Arc;
+
 use leafsign_lms::KeyParams;
 
 use super::*;
 use crate::state::BlobKind;
 use crate::storage::{Archive, MemoryFileSystem};
-use crate::vault::KeyEncryptionKey;
+use crate::vault::{KeyEncryptionKey, KeyOrigin, PartialKey};
 use crate::work::jobs::CheckpointFile;
 use leafsign_protocol::Mark;
 
@@ -41,9 +43,10 @@ fn create_tree(params: &str) -> (StoredTree, TreeSecret, Archive, JobContext) {
         archive: archive.create_reader().into(),
         checkpoint_file: CheckpointFile { generation: 0, checkpoint: None }.into(),
         computed_summaries: Default::default(),
+        tree_searches: Default::default(),
     };
     let tree = Tree { slice_offsets: [0].into(), built_index: 0, certificate_offset: None };
-    (StoredTree { tree_index: 0, key, tree }, secret, archive, context)
+    (StoredTree::new(&key, 0, &tree), secret, archive, context)
 }
 
 /// Only trees above height 15 have this layout. Height 15 has 8 slices, and 32 times fewer leaves than 20.
@@ -75,7 +78,7 @@ fn reports_an_unanchored_blob_in_place_of_the_certificate_of_anchored_roots() {
     archive.set_history_hash(None);
     let offset = archive.append_blob(BlobKind::Certificate as u8, &[0; 100]).unwrap();
     archive.flush().unwrap();
-    tree.tree.certificate_offset = Some(offset);
+    tree.certificate_offset = Some(offset);
     assert!(tree.read_material(&context).is_err_and(|error| error.is_damaged_record()));
     assert_eq!(context.get_archive().list_damage().unwrap(), [offset].into());
 }

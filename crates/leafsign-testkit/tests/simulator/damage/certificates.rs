@@ -1,0 +1,208 @@
+//! A retry needs neither its tree's certificate nor the record with that tree's offsets.
+
+use leafsign_ledger::state::BlobKind::{Certificate, Leaves, Summary, Trees};
+use leafsign_protocol::mutants::Mutant;
+use leafsign_testkit::simulator::Property;
+
+use super::*;
+
+const KEY: &str = "other";
+const TREE_LEN: usize = 32;
+
+/// Restarts each replica on a build that archives a key's trees in blocks of `tree_count`.
+fn archive_trees_early(world: &mut World, tree_count: u32, max_cluster_version: u32) -> Outcome {
+    let policy = Policy { block_slice_count: tree_count, ..Policy::default() };
+    for slot in world.list_slots() {
+        let build = Build { policy, max_cluster_version, ..Build::default() };
+        world.inject_fault(Fault::InstallBuild { slot, build });
+        world.run_for(5000)?;
+    }
+    Ok(())
+}
+
+/// Sends `count` requests for a new key, and returns those that got a signature.
+fn sign_with_new_key(world: &mut World, count: usize) -> Outcome<Vec<Request>> {
+    create_key(world, KEY, "h10w2/h5w2")?;
+    let mut signed_requests = Vec::new();
+    for _ in 0..count {
+        let request = world.create_sign_request(KEY);
+        if let Some(Answer::Signature(..)) = world.call_signer(0, request.clone(), 5000)? {
+            signed_requests.push(request);
+        }
+    }
+    world.run_for(5000).map(|()| signed_requests)
+}
+
+/// Returns the signed requests of the trees that a faulty builder has built. The ledger builds the first.
+fn sign_in_faulty_trees(world: &mut World, tree_count: usize) -> Outcome<Vec<Request>> {
+    choose_home(world, 0)?;
+    world.inject_fault(Fault::CorruptTreeJobs { percent: 100 });
+    let requests = sign_with_new_key(world, (1 + tree_count) * TREE_LEN)?.split_off(TREE_LEN);
+    world.inject_fault(Fault::CorruptTreeJobs { percent: 0 });
+    assert!(
+        (1..tree_count * TREE_LEN).contains(&requests.len()),
+        "no leaf, or every leaf, is faulty"
+    );
+    Ok(requests)
+}
+
+/// Makes the signer read its trees again, once the scrubs have found the damage.
+fn restart_signer(world: &mut World) -> Outcome {
+    kill(world, vec![NodeId::Signer(0)], 100);
+    world.run_for(OBSERVATION_MS)
+}
+
+/// The checker compares each signature with the first one of its request.
+fn assert_retries(world: &mut World, requests: &[Request]) -> Outcome {
+    restart_signer(world)?;
+    let skipped_count = get_key_status(world, KEY)?.skipped;
+    for request in requests.iter().step_by(TREE_LEN / 4) {
+        let answer = world.call_signer(0, request.clone(), 10_000)?;
+        assert!(matches!(answer, Some(Answer::Signature(..))), "{request}: {answer:?}");
+    }
+    assert_eq!(get_key_status(world, KEY)?.skipped, skipped_count);
+    Ok(())
+}
+
+fn assert_retries_without(
+    world: &mut World,
+    request_count: usize,
+    blob_kinds: &[BlobKind],
+) -> Outcome {
+    let requests = sign_with_new_key(world, request_count)?;
+    assert_eq!(requests.len(), request_count);
+    world.damage_blobs(blob_kinds).unwrap();
+    assert_retries(world, &requests)
+}
+
+#[test]
+fn answers_a_retry_whose_certificate_no_replica_has() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        assert_retries_without(world, 2 * TREE_LEN + 2, &[Certificate])?;
+        sign(world, KEY)?;
+        assert_eq!(get_key_status(world, KEY)?.skipped, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn answers_a_retry_after_the_loss_of_every_record_of_its_tree() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        assert_retries_without(world, TREE_LEN + 2, &[Certificate, Summary, Leaves])
+    });
+}
+
+#[test]
+fn answers_a_retry_in_an_archived_tree_without_its_certificate() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        archive_trees_early(world, 1, CLUSTER_VERSION)?;
+        assert_retries_without(world, 6 * TREE_LEN, &[Certificate])
+    });
+}
+
+#[test]
+fn answers_a_retry_whose_tree_offsets_no_replica_has() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        archive_trees_early(world, 1, CLUSTER_VERSION)?;
+        assert_retries_without(world, 6 * TREE_LEN, &[Trees])
+    });
+    assert_passes(&create_checkpointing_settings(), |world| {
+        archive_trees_early(world, 2, CLUSTER_VERSION)?;
+        assert_retries_without(world, 7 * TREE_LEN, &[Trees, Summary])
+    });
+}
+
+/// The next block, or the state, has the hashes of a lost block.
+#[test]
+fn answers_a_retry_after_the_loss_of_its_certificate_and_its_block() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        archive_trees_early(world, 1, CLUSTER_VERSION)?;
+        let (requests, mut block_count) = (sign_with_new_key(world, 7 * TREE_LEN)?, 0);
+        let is_damaged = |_, kind| {
+            block_count += usize::from(kind == Trees as u8);
+            kind == Certificate as u8 || (kind == Trees as u8 && block_count % 2 == 1)
+        };
+        world.damage_selected_blobs(&world.list_slots(), is_damaged).unwrap();
+        assert!(block_count >= 4, "{block_count} blocks");
+        assert_retries(world, &requests)
+    });
+}
+
+#[test]
+fn answers_a_retry_in_a_faulty_tree_without_its_certificate() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        let requests = sign_in_faulty_trees(world, 1)?;
+        world.damage_blobs(&[Certificate, Summary]).unwrap();
+        assert_retries(world, &requests)
+    });
+}
+
+/// The seed gives another root, so only the search finds these trees.
+#[test]
+fn answers_a_retry_in_a_faulty_tree_without_its_offsets() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        archive_trees_early(world, 1, CLUSTER_VERSION)?;
+        let requests = sign_in_faulty_trees(world, 4)?;
+        world.damage_blobs(&[Trees]).unwrap();
+        assert_retries(world, &requests)
+    });
+}
+
+/// Only the seed is left, and its root is not the one that the top leaf has signed.
+#[test]
+fn releases_no_certificate_for_the_correct_root_of_a_faulty_tree() {
+    let (mutant, settings) =
+        (Mutant::ReleasesAnyRecomputedCertificate, create_checkpointing_settings());
+    assert_caught(mutant, Property::LeafUniqueness, settings, |world| {
+        let requests = sign_in_faulty_trees(world, 1)?;
+        world.damage_blobs(&[Certificate, Summary, Leaves]).unwrap();
+        restart_signer(world)?;
+        let answer = world.call_signer(0, requests[0].clone(), 10_000)?;
+        assert!(!matches!(answer, Some(Answer::Signature(..))), "{answer:?}");
+        Ok(())
+    });
+}
+
+/// Returns requests in trees that were certified, and partly archived, at cluster version 4.
+fn sign_before_version_5(world: &mut World) -> Outcome<Vec<Request>> {
+    archive_trees_early(world, 2, 4)?;
+    let requests = sign_with_new_key(world, 7 * TREE_LEN)?;
+    assert!(world.list_statuses().all(|status| status.cluster_version == 4));
+    Ok(requests)
+}
+
+#[test]
+fn answers_a_retry_without_a_certificate_from_before_version_5() {
+    assert_passes(&create_version_4_settings(), |world| {
+        let requests = sign_before_version_5(world)?;
+        archive_trees_early(world, 2, CLUSTER_VERSION)?;
+        world.damage_blobs(&[Certificate, Trees]).unwrap();
+        assert_retries(world, &requests)
+    });
+}
+
+#[test]
+fn hashes_the_old_certificates_beside_a_lost_one() {
+    assert_passes(&create_version_4_settings(), |world| {
+        let requests = sign_before_version_5(world)?;
+        let (slots, mut offsets) = (world.list_slots(), Vec::new());
+        let record_offset = |offset, kind| {
+            offsets.extend((kind == Certificate as u8).then_some(offset));
+            false
+        };
+        world.damage_selected_blobs(&slots, record_offset).unwrap();
+        // `MAIN_KEY` has the first ones.
+        let lost_offset = offsets.remove(offsets.len() / 2);
+        world.damage_archive_byte(lost_offset);
+        archive_trees_early(world, 2, CLUSTER_VERSION)?;
+        offsets.into_iter().for_each(|offset| world.damage_archive_byte(offset));
+        restart_signer(world)?;
+        let mut failure_count = 0;
+        for request in requests.iter().step_by(TREE_LEN) {
+            let answer = world.call_signer(0, request.clone(), 3000)?;
+            failure_count += usize::from(!matches!(answer, Some(Answer::Signature(..))));
+        }
+        assert_eq!(failure_count, 1);
+        Ok(())
+    });
+}

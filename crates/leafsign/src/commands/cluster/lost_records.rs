@@ -1,0 +1,72 @@
+//! `leafsign cluster accept-lost-records`: lets keys sign again after the loss of records and their index.
+
+use std::ops::Range;
+
+use anyhow::{Context, ensure};
+use leafsign_protocol::operator::{OperatorRequest, ReplicaStatus};
+use serde_json::json;
+
+use crate::GlobalOptions;
+use crate::operator::OperatorOptions;
+use crate::output::print_result;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The number of lost bytes that `cluster status` reports, so that no other loss is accepted
+    #[arg(long, value_name = "COUNT")]
+    byte_count: u64,
+    /// Go on although a replica that may still have the records does not answer
+    #[arg(long)]
+    without_missing_replicas: bool,
+    #[command(flatten)]
+    operator: OperatorOptions,
+}
+
+pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
+    let operator = args.operator.connect().await?;
+    operator.wait_for_ready_replica().await?;
+    let statuses = Vec::from_iter(operator.get_statuses().await.into_iter().flatten());
+    let leader = find_leader(statuses.iter())
+        .context("the leader does not answer; see `leafsign cluster status`")?;
+    let (ranges, byte_count) = (&leader.lost_ranges.0, count_bytes(&leader.lost_ranges.0));
+    ensure!(byte_count > 0, "no record is lost with its index, or that loss is already accepted");
+    ensure!(
+        byte_count == args.byte_count,
+        "{byte_count} bytes are lost, but --byte-count is {}; see `leafsign cluster status`",
+        args.byte_count
+    );
+    let missing_names = Vec::from_iter(leader.missing_replicas.iter().map(ToString::to_string));
+    ensure!(
+        missing_names.is_empty() || args.without_missing_replicas,
+        "{} may still have the records; start or reconnect it, or pass --without-missing-replicas",
+        missing_names.join(", ")
+    );
+    operator
+        .call_cluster(|| OperatorRequest::AcceptLostRecords { ranges: ranges.to_vec() })
+        .await?;
+    print_result(options, &json!({ "byte_count": byte_count, "ranges": ranges }), |_| {
+        format!("accepted the loss of {byte_count} bytes of records; their keys sign again")
+    })?;
+    Ok(())
+}
+
+/// Returns the advice for the records that the leader has lost with their index.
+pub fn describe_lost_records(statuses: &[&ReplicaStatus]) -> Option<String> {
+    let ranges = &find_leader(statuses.iter().copied())?.lost_ranges.0;
+    let (offset, byte_count) = (ranges.first()?.start, count_bytes(ranges));
+    Some(format!(
+        "{byte_count} bytes of records, from archive offset {offset}, are lost together with their index. Any \
+         request ID can be among them, so the keys that are older than those records answer only retries. Start \
+         or reconnect any missing replica, or copy the segment from a backup (docs/storage.md). If neither helps, \
+         run `leafsign cluster accept-lost-records --operator-config operator.toml --byte-count {byte_count}`. A \
+         retry of a lost request then gets a new leaf; no leaf is reused."
+    ))
+}
+
+fn find_leader<'a>(statuses: impl Iterator<Item = &'a ReplicaStatus>) -> Option<&'a ReplicaStatus> {
+    statuses.filter(|status| status.leader == Some(status.id.slot)).max_by_key(|it| it.last_log)
+}
+
+fn count_bytes(ranges: &[Range<u64>]) -> u64 {
+    ranges.iter().map(|range| range.end - range.start).sum()
+}

@@ -1,0 +1,106 @@
+//! Certificates, and bindings with their index, that every replica has lost.
+
+use leafsign_ledger::state::BlobKind;
+
+use super::*;
+
+const STORAGE_PAGE: &str = include_str!("../../../../../docs/storage.md");
+
+fn start_cluster() -> RecordedCluster {
+    RecordedCluster::start_with(create_builder().ledger_toml("timing.checkpoint_interval_ms = 200"))
+}
+
+/// Stops every node, applies `damage` to each replica's files, and starts all again.
+fn restart_with_damage(recorded: &RecordedCluster, damage: impl Fn(&Node)) {
+    let cluster = &recorded.fixture.cluster;
+    // The log then no longer produces those records.
+    cluster.ledgers.iter().for_each(Node::wait_for_checkpoint);
+    cluster.list_nodes().for_each(Node::kill);
+    cluster.ledgers.iter().for_each(damage);
+    cluster.list_nodes().for_each(Node::start);
+    wait_until("the ledger accepts --nothing-lost", || {
+        recorded.fixture.is_successful("leafsign recover --nothing-lost").then_some(())
+    });
+}
+
+/// Overwrites each blob of `blob_kinds` with zeros.
+fn erase_blobs(node: &Node, blob_kinds: &[BlobKind]) {
+    let mut bytes = std::fs::read(get_segment_path(node)).unwrap();
+    let records = parse_records_at(&bytes[SEGMENT_HEADER_LEN..], 0).flatten();
+    let is_selected = |record: &Record| matches!(record, Record::Blob { kind, .. } if blob_kinds.iter().any(|it| *it as u8 == *kind));
+    let ranges = Vec::from_iter(records.filter(|(_, it)| is_selected(it)).map(|(range, _)| range));
+    assert!(!ranges.is_empty());
+    ranges.into_iter().for_each(|range| bytes[SEGMENT_HEADER_LEN..][range].fill(0));
+    std::fs::write(get_segment_path(node), bytes).unwrap();
+}
+
+#[test]
+fn answers_retries_whose_certificate_no_replica_has() {
+    let mut recorded = start_cluster();
+    restart_with_damage(&recorded, |node| {
+        erase_blobs(node, &[BlobKind::Certificate, BlobKind::Summary])
+    });
+    recorded.fixture.cluster.wait_until_ready();
+    recorded.assert_nothing_lost();
+    let status = wait_until("the status reports the damage", || {
+        Some(recorded.run_shell("leafsign cluster status 2>&1"))
+            .filter(|it| it.contains("is damaged at offset"))
+    });
+    assert!(status.starts_with("ready"), "{status}");
+}
+
+#[test]
+fn signs_after_the_loss_of_a_record_and_its_index() {
+    let recorded = start_cluster();
+    let fixture = &recorded.fixture;
+    let signatures =
+        ["lost", "intact"].map(|id| fixture.sign_on(0, &format!("{id}-request")).unwrap());
+    fixture.run_json("key create newer --params h5w4");
+    restart_with_damage(&recorded, |node| {
+        flip_binding_bit(node, "lost-request");
+        std::fs::remove_file(node.data_dir.join("archive-index-tail")).unwrap();
+    });
+    let status = recorded.wait_for_status("degraded", "accept-lost-records");
+    fixture.cluster.wait_for_signers(&Vec::from_iter(&fixture.cluster.signers));
+    fixture.write_file("message", "message");
+    fixture.run_shell("leafsign sign --key newer message");
+    recorded.assert_retries_match(1);
+    for request_id in ["lost-request", "new-request"] {
+        let error = fixture.sign_on(0, request_id).unwrap_err().to_string();
+        assert!(error.contains("is damaged on every running replica"), "{error}");
+    }
+
+    // A backup and a catch-up pass the record.
+    let backup_directory = tempfile::tempdir().unwrap();
+    let path = backup_directory.path().display();
+    let output = recorded.run_shell(&format!("! leafsign cluster backup --output {path} 2>&1"));
+    assert!(output.contains("is saved and can be restored, but lacks"), "{output}");
+    let follower = fixture.cluster.get_ledger((fixture.cluster.wait_for_leader() + 1) % 3);
+    follower.kill();
+    follower.wipe_data();
+    let (_, advice) = status.split_once("--byte-count ").unwrap();
+    let byte_count: u64 = advice.split('`').next().unwrap().parse().unwrap();
+    let accept = |count| format!("leafsign cluster accept-lost-records --byte-count {count}");
+    recorded.wait_for_status("degraded", "unreachable");
+    wait_until("the leader misses the follower", || {
+        let statuses = Vec::from_iter(fixture.cluster.get_statuses().into_iter().flatten());
+        statuses.iter().all(|status| !status.missing_replicas.is_empty()).then_some(())
+    });
+    recorded.assert_failure(&accept(byte_count), "--without-missing-replicas");
+    follower.start();
+    fixture.cluster.wait_for_replicas();
+
+    recorded.assert_failure(&accept(byte_count + 1), &format!("{byte_count} bytes are lost"));
+    let (_, command) =
+        STORAGE_PAGE.split_once("```sh\nleafsign cluster accept-lost-records").unwrap();
+    let arguments = command.split_once("```").unwrap().0;
+    recorded.run_shell(&format!(
+        "BYTE_COUNT={byte_count}\nleafsign cluster accept-lost-records{arguments}"
+    ));
+    recorded.wait_for_status("ready", "");
+    recorded.assert_failure(&accept(byte_count), "already accepted");
+    assert_eq!(fixture.sign_on(1, "intact-request").unwrap().bytes, signatures[1].bytes);
+    let later = ["lost-request", "new-request"].map(|id| fixture.sign_on(1, id).unwrap());
+    let all_signatures = [signatures, later].concat();
+    assert_eq!(collect_distinct_leaves(&fixture.get_public_key("key"), &all_signatures).len(), 4);
+}
