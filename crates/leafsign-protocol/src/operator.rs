@@ -39,6 +39,7 @@ pub enum OperatorRequest {
     RecoverNothingLost {
         take_over: bool,
         accepted_key_losses: Appended<Vec<String>>,
+        migration: Appended<MigrationOptions>,
     },
     /// A restore of release 0.4.0's command, like the next variant. It is refused, whatever follows.
     PlanRestoreWithReceipt,
@@ -180,6 +181,23 @@ pub struct RestoreRequest {
     pub accepted_key_losses: Appended<Vec<String>>,
     /// Must name every replica that takes no part. The entries that only those hold are lost.
     pub abandoned_replicas: Appended<Vec<String>>,
+    pub former_stores: Appended<FormerStoreUrls>,
+}
+
+/// The options of `recover --nothing-lost` that release 0.4.0 lacks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct MigrationOptions {
+    pub abandoned_replicas: Vec<String>,
+    pub former_stores: FormerStoreUrls,
+}
+
+/// What the operator knows about the stores of data below cluster version 4.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FormerStoreUrls {
+    /// Stores to fence, besides those that the data names. A URL can also give one of those new credentials.
+    pub former_urls: Vec<String>,
+    /// Stores that are deleted or empty permanently, and so need no fence.
+    pub destroyed_urls: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

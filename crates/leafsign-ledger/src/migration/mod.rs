@@ -1,9 +1,11 @@
-//! Reads the checkpoints and logs of format version 1 (release 0.1.0).
+//! Everything that reads, replays or fences what earlier releases wrote.
 //!
-//! A log is replayed to its end, uncommitted entries too, into a *provisional* state. The cold start
-//! that finishes the upgrade chooses the highest of these, and the other replicas copy it (S10).
+//! This file reads the checkpoints and logs of format version 1 (release 0.1.0). Such a log is replayed to
+//! its end, uncommitted entries too, into a *provisional* state. The cold start that finishes the
+//! migration chooses the highest of these, and the other replicas copy it (S10).
 
 mod convert;
+pub mod fence;
 pub mod former_stores;
 pub mod layouts;
 pub mod record_formats;

@@ -12,15 +12,18 @@ use crate::storage::{
     FileSystem, MemoryFileSystem, RaftLog, StorageOptions, read_document, write_document,
 };
 
-const FIXTURES_PATH: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/../leafsign/tests/golden/0.1.0.tar.xz");
 const ARCHIVE_HEADER_LEN: usize = 16;
 
-/// Returns the files of `directory` within the fixtures.
 fn load_fixture(directory: &str) -> MemoryFileSystem {
+    load_release_fixture("0.1.0", directory)
+}
+
+/// Returns the files of `directory` within the fixtures of `release`.
+pub fn load_release_fixture(release: &str, directory: &str) -> MemoryFileSystem {
+    let path = format!("{}/../leafsign/tests/golden/{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     let output_directory = tempfile::tempdir().unwrap();
     let mut command = Command::new("tar");
-    command.args(["-xf", FIXTURES_PATH, &format!("./{directory}")]).current_dir(&output_directory);
+    command.args(["-xf", &path, &format!("./{directory}")]).current_dir(&output_directory);
     assert!(command.status().unwrap().success());
     let files = MemoryFileSystem::new();
     for entry in output_directory.path().join(directory).read_dir().unwrap().map(Result::unwrap) {
@@ -37,7 +40,7 @@ fn load_replica(fixture: &str) -> MemoryFileSystem {
 }
 
 /// Migrates and opens the directory.
-fn open_disk(files: &MemoryFileSystem) -> Result<Disk, ReplicaError> {
+pub fn open_disk(files: &MemoryFileSystem) -> Result<Disk, ReplicaError> {
     migrate_directory(&(Arc::new(files.clone()) as _), &StorageOptions::default())?;
     Disk::open(
         &(Arc::new(files.clone()) as Arc<dyn FileSystem>),

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use leafsign_protocol::operator::{
-    MoveOptions, OperatorCertificate, OperatorError, OperatorFrame, OperatorId, OperatorReply,
-    OperatorReplyFrame, OperatorRequest,
+    MigrationOptions, MoveOptions, OperatorCertificate, OperatorError, OperatorFrame, OperatorId,
+    OperatorReply, OperatorReplyFrame, OperatorRequest,
 };
 use leafsign_protocol::signer::Readiness;
 use leafsign_protocol::{Address, Appended, Epoch, Priority, RELEASE, encode};
@@ -12,7 +12,7 @@ use leafsign_protocol::{Address, Appended, Epoch, Priority, RELEASE, encode};
 use super::leader::{REMOVED_STORES_LOST, REVOKED_CERTIFICATE, UNFINISHED_UPGRADE};
 use super::marks::Relation;
 use super::messages::{PeerMessage, Request};
-use super::recovery::Recovery;
+use super::recovery::{MigrationRequest, Recovery};
 use super::requests::Proposer;
 use super::{Action, Replica};
 use crate::reservations::StoreLayout;
@@ -130,10 +130,16 @@ impl Replica {
                     actions,
                 );
             }
-            OperatorRequest::RecoverNothingLost { take_over, accepted_key_losses } => {
-                let upgrade =
-                    Recovery::Upgrade { take_over, accepted_key_losses: accepted_key_losses.0 };
-                return self.confirm_nothing_lost(caller, upgrade, actions);
+            OperatorRequest::RecoverNothingLost { take_over, accepted_key_losses, migration } => {
+                let MigrationOptions { abandoned_replicas, former_stores } = migration.0;
+                let accepted_key_losses = accepted_key_losses.0;
+                let request = MigrationRequest {
+                    take_over,
+                    accepted_key_losses,
+                    abandoned_replicas,
+                    former_stores,
+                };
+                return self.confirm_nothing_lost(caller, request, actions);
             }
             OperatorRequest::PlanRestore(request) => {
                 return self.request_recovery(

@@ -9,8 +9,8 @@ use leafsign_protocol::{Epoch, Slot};
 use super::marks::Relation;
 use super::messages::{DiskReport, HeadAccess, PeerStatus};
 use super::recovery::{
-    ColdStart, ColdStartContext, ColdStartEvent, Diagnosis, GroupView, NewEpoch, NodeReport,
-    Recovery,
+    ColdStart, ColdStartContext, ColdStartEvent, Diagnosis, GroupView, MigrationRequest, NewEpoch,
+    NodeReport, Recovery,
 };
 use super::seal_cause::{Loss, SealCause};
 use super::{Action, Phase, Replica};
@@ -141,7 +141,7 @@ impl Replica {
     pub(super) fn confirm_nothing_lost(
         &mut self,
         caller: Caller,
-        upgrade: Recovery,
+        migration: MigrationRequest,
         actions: &mut Vec<Action>,
     ) {
         let error = match (self.check_coordinator(false), self.seal_cause) {
@@ -181,7 +181,7 @@ impl Replica {
                 );
             }
             (Ok(()), Some(SealCause::UpgradePending)) => {
-                return self.request_recovery(caller, upgrade, actions);
+                return self.request_recovery(caller, Recovery::Migration(migration), actions);
             }
             (Ok(()), Some(cause)) => {
                 OperatorError::Refused(cause.describe_advice(&self.describe_missing_replicas()))
@@ -237,13 +237,15 @@ impl Replica {
         let Some(nodes) = self.create_node_report() else { return };
         let statuses = self.peers.list_statuses(self.now.monotonic);
         let peer_heads = statuses.filter_map(PeerStatus::find_owned_head).collect();
-        let Self { phase: Phase::Recovering(cold_start), raft, stores, now, .. } = self else {
+        let Self { phase: Phase::Recovering(cold_start), raft, marks, stores, now, .. } = self
+        else {
             return;
         };
         let (log, objects) = (raft.get_log(), stores.get_objects());
         match cold_start.advance_attempt(ColdStartContext {
             now: *now,
             log,
+            marks,
             objects,
             nodes,
             peer_heads,

@@ -29,7 +29,7 @@ mod record_write;
 mod seal;
 mod store_id;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 pub use leafsign_store::ObjectName;
 

@@ -24,6 +24,11 @@ impl RangeSet {
         self.0.range(..=leaf).next_back().is_some_and(|(_, end)| leaf < *end)
     }
 
+    /// Returns the ranges in ascending order.
+    pub fn iter(&self) -> impl Iterator<Item = Range<u64>> {
+        self.0.iter().map(|(start, end)| *start..*end)
+    }
+
     pub fn insert(&mut self, mut range: Range<u64>) {
         while let Some((&start, &end)) = self.0.range(..=range.end).next_back()
             && end >= range.start

@@ -350,6 +350,7 @@ impl World {
 
     fn confirm_nothing_lost(&mut self, take_over: bool) -> Result<Reply, Violation> {
         let create_request = |accepted_key_losses| OperatorRequest::RecoverNothingLost {
+            migration: Default::default(),
             take_over,
             accepted_key_losses,
         };

@@ -7,8 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::ArgGroup;
-use leafsign_protocol::operator::{OperatorRequest, RecoveryPlan, RestoreRequest, StoresAssertion};
+use leafsign_protocol::operator::{
+    FormerStoreUrls, MigrationOptions, OperatorRequest, RecoveryPlan, RestoreRequest,
+    StoresAssertion,
+};
 use leafsign_protocol::{Appended, MAX_GENERATION, Slot, TokenHash};
+use leafsign_store::StoreUrl;
 use serde_json::{Value, json};
 
 use crate::GlobalOptions;
@@ -29,7 +33,7 @@ pub struct Args {
     /// Go on after a stop of every node. Refused if the reservation stores show a lost entry.
     /// Asserts that the stores were not restored together with the disks
     #[arg(long, group = "assertion")]
-    #[arg(conflicts_with_all = ["stores", "generation", "receipt_output", "abandon_replica", "replace_admin_tokens", "dry_run"])]
+    #[arg(conflicts_with_all = ["stores", "generation", "receipt_output", "replace_admin_tokens", "dry_run"])]
     nothing_lost: bool,
     /// Go on from disks or a backup that lack entries. Skips every leaf that the lost history can
     /// have used, and suspends all teams
@@ -55,6 +59,12 @@ pub struct Args {
     /// Accept the loss of the entries that only these missing or forked replicas hold; the command names them first
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     abandon_replica: Vec<String>,
+    /// For data of cluster version 3 or earlier: also fence this store, which the cluster has used before
+    #[arg(long, value_name = "URL", value_parser = parse_store_url, conflicts_with = "stores_lost")]
+    former_store: Vec<String>,
+    /// For such data: assert that this store is deleted or empty permanently, so that it needs no fence
+    #[arg(long, value_name = "URL", value_parser = parse_store_url, conflicts_with = "stores_lost")]
+    destroyed_store: Vec<String>,
     /// Go on although another copy of this ledger still writes to the stores, which seals that copy
     #[arg(long)]
     take_over: bool,
@@ -94,6 +104,12 @@ struct RemovedOptions {
 }
 
 impl Args {
+    fn get_former_stores(&self) -> FormerStoreUrls {
+        let (former_urls, destroyed_urls) =
+            (self.former_store.clone(), self.destroyed_store.clone());
+        FormerStoreUrls { former_urls, destroyed_urls }
+    }
+
     fn check_options(&self) -> anyhow::Result<()> {
         let removed_options = [
             ("--receipt", self.removed.receipt.is_some()),
@@ -129,7 +145,13 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
         if args.restored {
             return recover_restored(&args, &operator, options).await;
         }
-        let plan = recover_nothing_lost(&operator, args.take_over, &args.accept_key_loss).await?;
+        let migration = MigrationOptions {
+            abandoned_replicas: args.abandon_replica.clone(),
+            former_stores: args.get_former_stores(),
+        };
+        let plan =
+            recover_nothing_lost(&operator, args.take_over, &args.accept_key_loss, &migration)
+                .await?;
         let mut document = describe_plan(&plan);
         document["recovered"] = "nothing_lost".into();
         print_result(options, &document, |_| {
@@ -143,10 +165,12 @@ pub async fn recover_nothing_lost(
     operator: &Operator,
     take_over: bool,
     accepted_key_losses: &[String],
+    migration: &MigrationOptions,
 ) -> anyhow::Result<Box<RecoveryPlan>> {
     let create_request = || OperatorRequest::RecoverNothingLost {
         take_over,
         accepted_key_losses: Appended(accepted_key_losses.to_vec()),
+        migration: Appended(migration.clone()),
     };
     let (_, reply) = operator.call_cluster(create_request).await?;
     expect_reply!(reply, RecoveryPlan)
@@ -191,6 +215,7 @@ async fn recover_restored(
         new_admin_token_hash: admin_token.as_deref().map(TokenHash::from_token),
         accepted_key_losses: Appended(args.accept_key_loss.clone()),
         abandoned_replicas: Appended(abandoned_replicas),
+        former_stores: Appended(args.get_former_stores()),
     };
 
     check_releases(operator).await?;
@@ -311,6 +336,10 @@ fn check_receipt_output(args: &Args) -> anyhow::Result<()> {
                 directory.display()
             )
         })
+}
+
+fn parse_store_url(text: &str) -> anyhow::Result<String> {
+    Ok(StoreUrl::parse(text)?.to_string())
 }
 
 fn describe_plan(plan: &RecoveryPlan) -> Value {

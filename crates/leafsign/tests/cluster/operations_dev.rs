@@ -233,7 +233,7 @@ pub fn start_dev(directory: &Path, args: &str, expected_prefix: &str) -> Process
     dev
 }
 
-fn wait_for_line(dev: &Process, prefix: &str) {
+pub fn wait_for_line(dev: &Process, prefix: &str) {
     wait_until(&format!("dev prints {prefix:?}"), || {
         assert!(dev.is_running(), "dev exited");
         dev.read_log().lines().any(|line| line.starts_with(prefix)).then_some(())

@@ -12,11 +12,14 @@ use leafsign_protocol::{Ballot, Epoch, LogPosition, Mark, ReplicaId, Slot, is_mu
 
 use super::claims::{Claim, ClaimProgress, ClaimedStores};
 use super::diagnosis::find_loss;
+use super::fencing::{Fencing, check_named_stores, find_named_loss};
 use super::kept_history::{KeptHistory, count_stored_commits};
 use super::plan::{Plan, PlanInput, Recovery, RecoveryError, choose_epoch, plan_recovery};
 use super::report::{ClusterReport, NodeReport, StoresReport};
 use crate::consensus::{Log, is_majority};
+use crate::migration::fence::FenceReport;
 use crate::replica::io::Now;
+use crate::replica::marks::Marks;
 use crate::replica::seal_cause::{Loss, SealCause};
 use crate::reservations::{Head, ObjectAddress, Objects, StorePlacement};
 use crate::state::{Decision, LedgerState};
@@ -58,6 +61,7 @@ struct StoredMark {
 pub struct ColdStartContext<'a> {
     pub now: Now,
     pub log: &'a Log,
+    pub marks: &'a mut Marks,
     pub objects: &'a mut Objects,
     pub nodes: NodeReport,
     /// The heads with which the answering peers can vote.
@@ -94,6 +98,8 @@ struct Attempt {
     /// The highest epoch that the stores had shown before the request, if they had been read.
     known_epoch: Option<Epoch>,
     kept: Option<Arc<KeptHistory>>,
+    /// For data below cluster version 4, what the named stores held once they were fenced.
+    fenced: Option<FenceReport>,
     step: Step,
     deadline: Duration,
 }
@@ -102,6 +108,8 @@ struct Attempt {
 enum Step {
     /// From this sequence on.
     Reading(u64),
+    /// It precedes the claim, which replaces the objects that name the former stores.
+    Fencing(Claim, Fencing),
     ClaimingHeads(Claim),
     ClaimingRecords(Claim),
     /// An emptied store may have been refilled meanwhile, so all are read again from this sequence on.
@@ -214,8 +222,16 @@ impl ColdStart {
         let (step, deadline) = (Step::Reading(objects.get_next_sequence()), now + STEP_TIMEOUT);
         let known_epoch =
             self.stored_mark.map(|_| self.stores_report.find_highest_epoch().unwrap_or_default());
-        self.attempt =
-            Some(Attempt { recovery, caller, started_at, known_epoch, kept: None, step, deadline });
+        self.attempt = Some(Attempt {
+            recovery,
+            caller,
+            started_at,
+            known_epoch,
+            kept: None,
+            fenced: None,
+            step,
+            deadline,
+        });
         self.snapshot = None;
         Ok(())
     }
@@ -290,7 +306,19 @@ impl ColdStart {
                         check_progress(ClaimProgress::Overtaken(epoch))?;
                     }
                     self.check_idle_stores(now, &attempt.recovery, &report.stores)?;
-                    Step::ClaimingHeads(self.create_claim(context, plan, report.stores)?)
+                    let fencing = self.create_fencing(attempt, &report.stores, sequence);
+                    let claim = self.create_claim(context, plan, report.stores)?;
+                    match fencing {
+                        Some(fencing) => Step::Fencing(claim, fencing),
+                        None => Step::ClaimingHeads(claim),
+                    }
+                }
+                Step::Fencing(claim, fencing) => {
+                    let report = fencing.fence_stores(now, context.objects, claim.vote);
+                    attempt.fenced = Some(report.ok_or(AttemptError::Pending)?);
+                    // An earlier release may have run until now.
+                    self.plan_attempt(attempt, context, 0, None)?;
+                    Step::ClaimingHeads(claim)
                 }
                 Step::ClaimingHeads(claim) => {
                     // A memory snapshot can repeat the operating system's random bytes.
@@ -357,6 +385,14 @@ impl ColdStart {
         let heads = Vec::from_iter(stores.list_heads().copied());
         let kept = self.replay_kept_entries(attempt, context, &heads)?;
         stores.loss = find_stored_loss(&stores, &kept.state, context.log);
+        if let Some(fencing) = self.create_fencing(attempt, &stores, sequence) {
+            let read_stores = || fencing.read_stores(context.now.monotonic, context.objects);
+            stores.named =
+                attempt.fenced.clone().or_else(read_stores).ok_or(AttemptError::Pending)?;
+            check_named_stores(&stores)?;
+            let loss = find_named_loss(&stores, &kept.state, context.log, context.marks);
+            stores.loss = stores.loss.or(loss.ok_or(AttemptError::Pending)?);
+        }
         let report = ClusterReport { nodes: context.nodes.clone(), stores };
         let (recovery, Now { wall_time_ms, entropy, .. }) = (&attempt.recovery, attempt.started_at);
         let epoch = claim.map_or_else(
@@ -366,6 +402,16 @@ impl ColdStart {
         let input = PlanInput { report: &report, kept: &kept, epoch, config: &self.config };
         let plan = plan_recovery(input, recovery)?;
         Ok((report, plan))
+    }
+
+    fn create_fencing(
+        &self,
+        attempt: &Attempt,
+        stores: &StoresReport,
+        sequence: u64,
+    ) -> Option<Fencing> {
+        let state = &attempt.kept.as_ref()?.state;
+        Fencing::new(&attempt.recovery, state, stores, &self.config, sequence)
     }
 
     /// A restore keeps only entries that are known to be committed, since the lost history may have
@@ -468,7 +514,7 @@ impl ColdStart {
                 attempt.deadline = context.now.monotonic + OPERATOR_TIMEOUT;
                 ColdStartEvent::Answer(attempt.caller, Ok(reply))
             }
-            Recovery::Upgrade { .. } => {
+            Recovery::Migration(_) => {
                 ColdStartEvent::Start(attempt.caller, reply, new_epoch.into())
             }
             _ => ColdStartEvent::Start(attempt.caller, OperatorReply::Done, new_epoch.into()),

@@ -7,12 +7,14 @@ mod cold_start;
 mod diagnosis;
 #[cfg(test)]
 mod diagnosis_tests;
+mod fencing;
 mod gate;
 mod generation;
 mod head_claim;
 mod inheritance;
 mod kept_history;
 mod lost_history;
+mod migration;
 mod missing_keys;
 mod plan;
 #[cfg(test)]
@@ -25,5 +27,6 @@ pub use self::catch_up::{CatchUp, CatchUpEvent};
 pub use self::cold_start::{ColdStart, ColdStartContext, ColdStartEvent, NewEpoch};
 pub use self::diagnosis::{Diagnosis, GroupView};
 pub use self::gate::CampaignGate;
+pub use self::migration::MigrationRequest;
 pub use self::plan::Recovery;
 pub use self::report::{HeadsAssessment, NodeReport};

@@ -8,6 +8,7 @@ use leafsign_protocol::{Epoch, MAX_GENERATION, Slot, TokenHash, encode};
 use super::bootstrap::plan_bootstrap;
 use super::generation::verify_new_generation;
 use super::kept_history::KeptHistory;
+use super::migration::{MigrationRequest, plan_migration};
 use super::report::ClusterReport;
 use super::restore::{check_restorable, plan_restore};
 use super::store_checks::verify_stores;
@@ -25,12 +26,8 @@ pub enum Recovery {
     Bootstrap {
         admin_token_hash: TokenHash,
     },
-    /// Goes on from intact disks of a release without heads.
-    Upgrade {
-        take_over: bool,
-        #[expect(dead_code, reason = "no plan for this recovery exists yet")]
-        accepted_key_losses: Vec<String>,
-    },
+    /// Goes on from intact disks below cluster version 4.
+    Migration(MigrationRequest),
     Restore {
         request: RestoreRequest,
         is_dry_run: bool,
@@ -73,7 +70,7 @@ pub enum RecoveryError {
     )]
     DataIgnoresStores,
     #[error(
-        "a replica that answers runs an earlier release, which cannot follow a restore. Restart every replica on \
+        "a replica that answers runs an earlier release, which cannot follow this recovery. Restart every replica on \
          this release, and run the command again"
     )]
     EarlierRelease,
@@ -102,7 +99,7 @@ pub enum RecoveryError {
     )]
     HigherLog(Slot),
     #[error(
-        "a restore destroys the entries that only a missing replica holds. Start or reconnect {0} first. \
+        "this recovery destroys the entries that only a missing replica holds. Start or reconnect {0} first. \
          Only if that data is lost permanently, add --abandon-replica {0}"
     )]
     MissingReplicas(String),
@@ -122,6 +119,12 @@ pub enum RecoveryError {
          they nor the previous stores were restored or rolled back"
     )]
     InterruptedMove,
+    #[error(
+        "an earlier release could still sign on any store that this data names, so each must be fenced:{0} Repair \
+         each one, or pass its current URL with --former-store URL. Only if it is deleted or empty permanently, pass \
+         --destroyed-store URL"
+    )]
+    UnfencedStores(String),
     #[error(
         "the new epoch's first entry, which lists every key, has {0} bytes; the log takes up to {MAX_DECISION_BYTES}"
     )]
@@ -179,7 +182,7 @@ impl Recovery {
     /// Returns whether it goes ahead although another copy of the ledger writes to the stores.
     pub fn takes_over(&self) -> bool {
         match self {
-            Self::Upgrade { take_over, .. } => *take_over,
+            Self::Migration(request) => request.take_over,
             Self::Restore { request, .. } => request.take_over,
             Self::Bootstrap { .. } => true,
         }
@@ -195,7 +198,7 @@ impl Recovery {
 pub fn plan_recovery(input: PlanInput<'_>, recovery: &Recovery) -> Result<Plan, RecoveryError> {
     match recovery {
         Recovery::Bootstrap { admin_token_hash } => plan_bootstrap(input, *admin_token_hash),
-        Recovery::Upgrade { .. } => Err(SealCause::UpgradePending.into()),
+        Recovery::Migration(request) => plan_migration(input, request),
         Recovery::Restore { request, is_dry_run, certificate } => {
             check_restorable(input)?;
             let limits = match request.stores {

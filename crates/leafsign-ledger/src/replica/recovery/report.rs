@@ -6,6 +6,7 @@ use leafsign_protocol::{Epoch, LogPosition, Mark, Slot};
 
 use crate::Timing;
 use crate::consensus::{Members, is_majority};
+use crate::migration::fence::FenceReport;
 use crate::replica::messages::{DiskReport, ObservedMarks};
 use crate::replica::seal_cause::Loss;
 use crate::reservations::{
@@ -66,6 +67,8 @@ pub struct StoresReport {
     pub inherited_record: Option<Record>,
     /// For each slot whose store answers, its head unless that is missing.
     pub heads: Vec<Option<Head>>,
+    /// For data below cluster version 4, what every store that it names holds.
+    pub named: FenceReport,
     /// A mark in a head or a record that the log lacks.
     pub loss: Option<Loss>,
 }
@@ -141,6 +144,11 @@ impl StoresReport {
         is_majority(count, self.store_count)
     }
 
+    /// Returns this cluster's records in these stores and in the former ones.
+    pub fn list_own_records(&self) -> impl Iterator<Item = &Record> {
+        self.own_records.iter().chain(&self.named.records).map(|record| &**record)
+    }
+
     pub fn list_heads(&self) -> impl Iterator<Item = &Head> + Clone {
         self.heads.iter().flatten()
     }
@@ -164,8 +172,10 @@ impl StoresReport {
     /// Returns the highest epoch that has claimed a record or a head.
     pub fn find_highest_epoch(&self) -> Option<Epoch> {
         let records = self.records.iter().chain(&self.moved_records).chain(&self.own_records);
-        let owners = records.map(|record| record.owner);
-        owners.chain(self.list_heads().map(|head| head.vote.term.epoch)).max()
+        let owners = records.chain(&self.named.records).map(|record| record.owner);
+        owners
+            .chain(self.list_heads().chain(&self.named.heads).map(|head| head.vote.term.epoch))
+            .max()
     }
 
     /// Returns when a ledger last wrote a mark to the stores.

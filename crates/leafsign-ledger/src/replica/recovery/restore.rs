@@ -87,7 +87,9 @@ impl LeafLimits {
 fn collect_keys(input: PlanInput<'_>, records: &[Arc<Record>]) -> Record {
     let mut record = Record::default();
     record.merge_keys(input.kept.state.list_absent_keys());
-    for stored in records.iter().filter(|_| !is_mutant!(IgnoresStoredCeilings)) {
+    // An earlier release can have signed on a former store.
+    let records = records.iter().chain(&input.report.stores.named.records);
+    for stored in records.filter(|_| !is_mutant!(IgnoresStoredCeilings)) {
         record.merge_keys(stored.keys.iter().cloned());
     }
     record
@@ -111,7 +113,7 @@ pub fn plan_restore(
     certificate: &OperatorId,
     is_dry_run: bool,
 ) -> Result<Plan, RecoveryError> {
-    check_replicas(input, request)?;
+    check_replicas(input, &request.abandoned_replicas.0)?;
     let (state, epoch) = (&input.kept.state, input.epoch);
     let skips = Vec::from_iter(state.keys.iter().map(|key| limits.compute_skip(input, key)));
     let kept_keys = Vec::from_iter(skips.iter().map(|skip| {
@@ -180,7 +182,10 @@ pub fn plan_restore(
 }
 
 /// Every replica discards its history after a restore, so each must have shown its log or be given up.
-fn check_replicas(input: PlanInput<'_>, request: &RestoreRequest) -> Result<(), RecoveryError> {
+pub fn check_replicas(
+    input: PlanInput<'_>,
+    abandoned_names: &[String],
+) -> Result<(), RecoveryError> {
     let nodes = &input.report.nodes;
     if let Some(slot) = nodes.higher_replica {
         return Err(RecoveryError::HigherLog(slot));
@@ -189,7 +194,7 @@ fn check_replicas(input: PlanInput<'_>, request: &RestoreRequest) -> Result<(), 
     let slots = (0..nodes.replica_count).map(Slot).filter(is_missing);
     let check_abandoned = |slots: &[Slot]| {
         let names = Vec::from_iter(slots.iter().map(Slot::to_string));
-        match names.iter().all(|name| request.abandoned_replicas.0.contains(name)) {
+        match names.iter().all(|name| abandoned_names.contains(name)) {
             true => Ok(()),
             false => Err(names.join(",")),
         }
@@ -264,7 +269,10 @@ fn list_losses(skips: &[KeySkip<'_>], generation: u8) -> Vec<KeyLoss> {
     losses
 }
 
-fn check_key_losses(description: &RecoveryPlan, accepted: &[String]) -> Result<(), RecoveryError> {
+pub fn check_key_losses(
+    description: &RecoveryPlan,
+    accepted: &[String],
+) -> Result<(), RecoveryError> {
     let names = Vec::from_iter(description.list_key_losses().map(String::as_str));
     match names.iter().all(|name| accepted.iter().any(|other| other == name)) {
         true => Ok(()),

@@ -14,26 +14,36 @@ use leafsign_protocol::Epoch;
 
 use super::*;
 
-const ORIGIN: Epoch = create_epoch(1);
+pub const ORIGIN: Epoch = create_epoch(1);
 
-const fn create_epoch(number: u64) -> Epoch {
+pub const fn create_epoch(number: u64) -> Epoch {
     Epoch { number, nonce: 0 }
 }
 
-fn create_key() -> hmac::Key {
+pub fn create_key() -> hmac::Key {
     hmac::Key::new(hmac::HMAC_SHA256, b"key")
 }
 
 /// An object's version is its bytes, as with an ETag.
-#[derive(Default)]
-struct MemoryStores(BTreeMap<ObjectAddress, Bytes>);
+#[derive(Default, PartialEq)]
+pub struct MemoryStores(BTreeMap<ObjectAddress, Bytes>);
 
 impl MemoryStores {
-    fn find_content(&self, address: &ObjectAddress) -> Option<Content> {
+    pub fn put_content(&mut self, address: ObjectAddress, content: &Content) {
+        let bytes = match content {
+            Content::Head(head) => head.encode(&create_key()),
+            Content::Redirect(redirect) => redirect.encode(&create_key()),
+            Content::Record(record) => record.encode(&create_key()),
+            Content::Missing | Content::Foreign(_) => panic!("{content:?} has no encoding"),
+        };
+        self.0.insert(address, bytes);
+    }
+
+    pub fn find_content(&self, address: &ObjectAddress) -> Option<Content> {
         Some(Content::decode(address.name, self.0.get(address)?, &create_key()))
     }
 
-    fn apply_request(&mut self, request: &StoreRequest) -> StoreResponse {
+    pub fn apply_request(&mut self, request: &StoreRequest) -> StoreResponse {
         let stored = self.0.get(&request.address).map(|bytes| (bytes.clone(), hex::encode(bytes)));
         let result = match &request.operation {
             StoreOperation::Read => StoreResult::Read(stored),
@@ -49,7 +59,7 @@ impl MemoryStores {
     }
 }
 
-fn fail_request(objects: &mut Objects, now: Duration, request: &StoreRequest) {
+pub fn fail_request(objects: &mut Objects, now: Duration, request: &StoreRequest) {
     let response = StoreResponse { sequence: request.sequence, result: Err("timeout".into()) };
     objects.handle_response(now, response);
 }

@@ -157,7 +157,7 @@ async fn unseal_ledger(operator: &Operator, layout: &Layout, args: &Args, option
     let mut advice = status.advice.unwrap_or_default();
     let may_ask = advice.contains("--nothing-lost") && std::io::stdin().is_terminal();
     if args.nothing_lost || (may_ask && ask_nothing_lost().await) {
-        match recover_nothing_lost(operator, false, &[]).await {
+        match recover_nothing_lost(operator, false, &[], &Default::default()).await {
             Ok(plan) => return eprintln!("{}", format_plan(&plan)),
             Err(error) => advice = format!("--nothing-lost: {error:#}"),
         }

@@ -83,7 +83,6 @@ fn start_without_the_migration_changes_nothing(release: &str) {
 }
 
 #[test]
-#[ignore = "needs the cold start of the migration"]
 fn release_0_4_below_version_4_needs_the_migration() {
     let fixture = Fixture::extract("0.4.0", "version-3");
     let error = fixture.run_failing(&fixture.format_dev_args(""));

@@ -1,0 +1,74 @@
+//! What earlier releases admitted and this one refuses stops working with the migration (M4).
+
+use leafsign_testkit::cluster::{expect_failure, wait_until};
+
+use super::fixture::Fixture;
+
+#[test]
+fn freezes_the_keys_that_share_a_seed() {
+    let fixture = Fixture::extract("0.3.0", "twins");
+    let dev = fixture.start_dev("--nothing-lost", "ready");
+    assert!(dev.read_log().contains("the same seed: first, second."), "{}", dev.read_log());
+    for key in ["first", "second"] {
+        let error = fixture.run_failing(&format!("sign --key {key} manifest.json"));
+        assert!(error.contains("frozen"), "{error}");
+    }
+    fixture.check_tokens_and_retries(&fixture.manifest);
+    fixture.check_new_leaves(&["wide"]);
+}
+
+#[test]
+fn revokes_two_tokens_with_one_id() {
+    let fixture = Fixture::extract("0.3.0", "killed");
+    let _dev = fixture.start_dev("--nothing-lost", "ready");
+    for name in ["same-id-0", "same-id-1"] {
+        let mut command = fixture.create_command("key status wide");
+        command.env("LEAFSIGN_TOKEN", &fixture.manifest.tokens[name]);
+        wait_until("the token is refused", || {
+            (!command.output().unwrap().status.success()).then_some(())
+        });
+        let error = expect_failure(&mut command, 1);
+        assert!(error.contains("revoked"), "{error}");
+    }
+    fixture.check_replicas_agree();
+}
+
+#[test]
+fn disables_a_login_rule_without_an_owner_and_adds_the_backup_certificate() {
+    let fixture = Fixture::extract("0.2.0", "killed");
+    let _dev = fixture.start_dev("--nothing-lost", "ready");
+    let output = fixture.create_command("login-rule list").output().unwrap();
+    let warnings = String::from_utf8(output.stderr).unwrap();
+    assert!(warnings.contains("rule ownerless admits no login"), "{warnings}");
+    assert!(!warnings.contains("rule release"), "{warnings}");
+    fixture.run(
+        "cluster backup --operator-config cluster/backup-operator.toml --output-directory new",
+    );
+}
+
+#[test]
+fn keeps_annotations_and_a_login_s_claims_in_the_audit_log() {
+    let fixture = Fixture::extract("0.2.0", "killed");
+    let _dev = fixture.start_dev("--nothing-lost", "ready");
+    fixture.check_audit_chain();
+    let export = fixture.read_file("new.jsonl");
+    let find_line = |request_id| export.lines().find(|line| line.contains(request_id)).unwrap();
+    assert!(find_line("\"annotated\"").contains("boot.bin"));
+    assert!(find_line("\"after-login\"").contains("acme/boot"));
+}
+
+/// Release 0.3.0 saved a signer's mark without the cluster's identity.
+#[test]
+fn names_the_signer_that_has_the_mark_of_another_cluster() {
+    let fixture = Fixture::extract("0.3.0", "killed");
+    let younger = Fixture::extract("0.4.0", "version-3");
+    let path = "cluster/data/signer-0/signer.state";
+    std::fs::copy(younger.get_path().join(path), fixture.get_path().join(path)).unwrap();
+    let dev = fixture.start_dev("--nothing-lost", "sealed");
+    assert!(dev.read_log().contains("signer-0"), "{}", dev.read_log());
+    assert!(dev.terminate().success());
+
+    std::fs::remove_file(fixture.get_path().join(path)).unwrap();
+    let _dev = fixture.start_dev("--nothing-lost", "ready");
+    fixture.check_tokens_and_retries(&fixture.manifest);
+}
