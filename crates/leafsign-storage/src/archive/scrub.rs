@@ -122,6 +122,8 @@ impl ArchiveReader {
         let end = offset + records.len() as u64;
         let mut damaged_ranges = Vec::<std::ops::Range<usize>>::new();
         let mut conflict_offset = None;
+        // The end of the latest equal record that follows damage.
+        let mut confirmed_len = None;
         let received = parse_records_at(records, offset).flatten();
         let received = received.filter(|(_, record)| !matches!(record, Record::Placeholder(_)));
         let received_ranges = Vec::from_iter(received.map(|(range, _)| range));
@@ -150,6 +152,7 @@ impl ArchiveReader {
                 _ if start < placeholder.0 => {}
                 Ok(local) if local == records[range.clone()] => {
                     conflict_offset = None;
+                    confirmed_len = Some(range.end).filter(|_| !damaged_ranges.is_empty());
                     continue;
                 }
                 // The report can be outdated, and no unanchored record replaces a valid anchored one.
@@ -185,6 +188,13 @@ impl ArchiveReader {
             if let Some(span_start) = span_start.filter(|span_start| *span_start > offset) {
                 return self.repair(offset, &records[..(span_start - offset) as usize]);
             }
+            // Either of two records without anchors can be misplaced. Block hashes decide that later, and
+            // this replica may need the damaged records to apply the entry that logs them.
+            if let Some(len) = confirmed_len
+                && self.is_unanchored(start)
+            {
+                return self.repair(offset, &records[..len]);
+            }
             let cause = format!("the received record at offset {start} differs from an intact one");
             return Err(StorageError::InvalidArgument(cause));
         }
@@ -205,10 +215,14 @@ impl ArchiveReader {
     /// Like [`Self::repair`], for a peer's [`Self::read_unverified_copy`], whose span lacks its checksum.
     /// Records without anchors replace only bytes in which no valid record or placeholder starts.
     /// Returns `InvalidArgument` if none of `records` is usable.
+    ///
+    /// Where blocks have hashes, it takes a [`Self::read_block_copy`] instead, of any history.
     pub fn repair_from_unverified(&self, offset: u64, records: &[u8]) -> Result<()> {
-        let is_checked = self.find_installed_hashes(offset).is_some()
-            || (is_anchored_frame(records) && !is_placeholder_frame(records));
-        let usable_len = match is_checked {
+        if let Some(installed) = self.find_installed_hashes(offset) {
+            let start = installed.hashes.get_layout().find_block_start(offset);
+            return self.repair_blocks(&installed, start, records);
+        }
+        let usable_len = match is_anchored_frame(records) && !is_placeholder_frame(records) {
             true => records.len(),
             false => self.measure_replaceable_len(offset, records)?,
         };

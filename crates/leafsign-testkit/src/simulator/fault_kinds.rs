@@ -70,6 +70,12 @@ pub enum Fault {
     },
     /// Damages a random file.
     DamageFile(Slot, Damage),
+    /// The same misdirected write hits the unanchored prefix of each of `slots`.
+    MisplaceRecords {
+        slots: Vec<Slot>,
+        /// Whether the replicas then lose their block hashes, and index the wrong records.
+        rebuilds_indexes: bool,
+    },
     /// Restarts the nodes on empty disks, and empties the stores among them.
     EraseDisks(Vec<NodeId>),
     DegradeStores {

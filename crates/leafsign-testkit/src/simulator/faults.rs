@@ -75,6 +75,9 @@ impl World {
             Fault::DamageFile(slot, damage) => self
                 .damage_file(slot, damage)
                 .expect("a disk without an injected failure can be changed"),
+            Fault::MisplaceRecords { slots, rebuilds_indexes } => {
+                self.misplace_records_in_prefix(&slots, rebuilds_indexes)
+            }
             Fault::EraseDisks(nodes) => nodes.into_iter().for_each(|node| self.erase_disk(node)),
             Fault::DegradeStores { store_indexes, degradation } => {
                 for index in store_indexes {

@@ -11,7 +11,7 @@
 //! | `call`, `workload`, `client_state`, `operator_state`, `fault_kinds`, `snapshot` | the other state that `World` holds |
 //! | `client`, `operator`, `store_operator`, `generations` | what the retrying client and the operator do |
 //! | `latency` | regions, and the latency of requests in simulated time |
-//! | `faults`, `copies`, `schedule` | each fault, and the random choice among them |
+//! | `faults`, `copies`, `prefix`, `schedule` | each fault, and the random choice among them |
 //! | `checker`, `durability`, `progress`, `history` | the checks, and the history that they read |
 
 mod call;
@@ -32,6 +32,7 @@ mod latency;
 mod network;
 mod operator;
 mod operator_state;
+mod prefix;
 mod progress;
 mod replica;
 mod report;
@@ -68,6 +69,9 @@ pub use self::trace::start_log;
 pub use self::workload::{MAIN_KEY, TEAM, create_key_request, create_quota_update};
 pub use self::world::World;
 
+/// One of this many seeds starts with an archive whose unanchored prefix needs a verification.
+const PREFIX_SEED_PERIOD: u64 = 12;
+
 /// Runs each of `seeds` on the current rayon pool.
 pub fn run_seeds(seeds: Range<u64>) -> SimulationSummary {
     let summaries =
@@ -78,8 +82,21 @@ pub fn run_seeds(seeds: Range<u64>) -> SimulationSummary {
 /// Runs the configuration and the random faults of `seed`.
 pub fn run_seed(seed: u64) -> Report {
     let mut rng = Rng::with_seed(seed);
-    let settings = Settings::generate(&mut rng);
+    let mut settings = Settings::generate(&mut rng);
+    if seed % PREFIX_SEED_PERIOD == PREFIX_SEED_PERIOD - 1 {
+        (settings.first_version, settings.has_unanchored_prefix) = (4, true);
+    }
     run_scenario(seed, settings, |world| {
+        if world.settings.has_unanchored_prefix {
+            world.start_workload();
+            world.run_for(rng.u64(1_000..6_000))?;
+            world.finish_prefix()?;
+            for _ in 0..rng.u8(..4) {
+                let slot_count = rng.usize(1..=2);
+                let slots = rng.choose_multiple(world.list_slots(), slot_count);
+                world.inject_fault(Fault::MisplaceRecords { slots, rebuilds_indexes: true });
+            }
+        }
         let end_ms = world.now_ms + rng.u64(6_000..25_000);
         world.start_workload();
         let schedule = Schedule::generate(rng.fork(), &world.settings, world.now_ms..end_ms);
@@ -99,6 +116,7 @@ pub fn run_scenario(
     settings: Settings,
     scenario: impl FnOnce(&mut World) -> Result<(), Violation>,
 ) -> Report {
+    leafsign_ledger::state::DELAYS_ANCHORS.set(settings.has_unanchored_prefix);
     let mut world = World::new(seed, settings);
     world.place_in_regions();
     let result = trace::catch_panic(seed, || {

@@ -31,10 +31,13 @@ impl World {
         let (mut remedy, mut erased_slots) = (Remedy::NoOperator, Vec::new());
         while !(self.are_all_replicas_ready()
             && self.is_move_finished()
+            && self.are_archives_verified()
             && self.can_all_signers_sign()?)
         {
             // The recovery from these lost disks starts only now.
-            if self.remove_unindexed_archives(&mut erased_slots) {
+            if self.remove_unindexed_archives(&mut erased_slots)
+                || self.resolve_failed_verification()?
+            {
                 deadline_ms = self.now_ms + RECOVERY_TIMEOUT_MS;
             }
             let is_in_time = self.now_ms < deadline_ms

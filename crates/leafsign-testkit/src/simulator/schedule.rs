@@ -262,6 +262,12 @@ impl Schedule {
             let kinds = kinds.iter().filter(|(percent, _)| rng.u8(..100) < percent / divisor);
             generators.extend(kinds.map(|(_, generate)| *generate));
         }
+        if settings.has_unanchored_prefix {
+            generators.push(|schedule, world| {
+                let slots = vec![schedule.choose_slot(world)];
+                Some(Fault::MisplaceRecords { slots, rebuilds_indexes: schedule.rng.bool() })
+            });
+        }
         Self {
             generators,
             majority_percent: choose(&mut rng, &[0, 20, 60]),

@@ -15,7 +15,7 @@ use super::store::{KEY_ENCRYPTION_KEY, list_store_urls};
 pub const START_TIME_MS: u64 = 1_800_000_000_000;
 
 /// Short enough that a run seals some segments.
-const ARCHIVE_SEGMENT_LEN: u64 = 64 << 10;
+pub(super) const ARCHIVE_SEGMENT_LEN: u64 = 64 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -26,6 +26,8 @@ pub struct Settings {
     /// The highest cluster version of the first build: that of this release or of the previous one.
     /// An upgrade during the run installs a build with the next version.
     pub first_version: u32,
+    /// Whether the records get anchors only from cluster version 5, as those of older releases do from 4.
+    pub has_unanchored_prefix: bool,
     pub follower_commit: bool,
     pub timing: Timing,
     pub log_retention_len: u64,
@@ -81,6 +83,7 @@ impl Settings {
                 0..2 => CLUSTER_VERSION - 1,
                 _ => CLUSTER_VERSION,
             },
+            has_unanchored_prefix: false,
             follower_commit: rng.u8(..3) > 0,
             timing: Timing {
                 max_pause_ms: choose(rng, &[1000, 2000]),

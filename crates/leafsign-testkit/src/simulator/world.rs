@@ -57,6 +57,7 @@ pub struct World {
     pub(super) may_have_lost_majority: bool,
     /// The errors with which replicas have exited.
     pub(super) exit_errors: Vec<(Slot, String)>,
+    pub(super) overwritten_pieces: Vec<super::prefix::OverwrittenPiece>,
     pub(super) trace_hasher: DefaultHasher,
 }
 
@@ -87,6 +88,7 @@ impl World {
             store_failure_until_ms: 0,
             may_have_lost_majority: true,
             exit_errors: Vec::new(),
+            overwritten_pieces: Vec::new(),
             trace_hasher: DefaultHasher::new(),
             settings,
         }

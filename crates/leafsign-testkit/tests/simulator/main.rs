@@ -17,6 +17,7 @@ mod lost_keys;
 mod moves;
 mod mutants;
 mod old_stores;
+mod prefix;
 mod regressions;
 mod returning_replica;
 mod reverted_leader;
@@ -56,6 +57,7 @@ fn keeps_the_promises_under_random_faults() {
         "identical_retries",
         "interrupted_generations",
         "keys_without_sectors",
+        "misplaced_prefix_records",
         "raised_versions",
         "refills",
         "refused_updates",

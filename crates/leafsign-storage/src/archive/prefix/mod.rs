@@ -123,15 +123,6 @@ impl ArchiveReader {
         self.read_blocks(layout, indexes)
     }
 
-    /// Repairs from a peer's [`Self::read_block_copy`] at `offset`, whatever the peer's history or damage.
-    pub fn repair_from_block_copy(&self, offset: u64, blocks: &[u8]) -> Result<()> {
-        let installed = self.find_installed_hashes(offset).ok_or_else(|| {
-            StorageError::InvalidArgument(format!("no block hash covers offset {offset}"))
-        })?;
-        let start = installed.hashes.get_layout().find_block_start(offset);
-        self.repair_blocks(&installed, start, blocks)
-    }
-
     /// Returns a reader of the same files that has `substitutes` in place of the blocks at their
     /// indexes, and compares the other blocks with `hashes`. It has no index and no placeholder of
     /// this reader, and keeps its suspected damage to itself.

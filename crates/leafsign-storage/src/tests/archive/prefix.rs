@@ -99,7 +99,7 @@ impl Replica {
         scrub_once(&reader);
         for offset in reader.list_damage().unwrap().into_iter().filter(|it| *it < PREFIX_LEN) {
             let blocks = peer.read_block_copy(peer.get_block_layout(PREFIX_LEN), offset).unwrap();
-            let result = reader.repair_from_block_copy(offset, &blocks);
+            let result = reader.repair_from_unverified(offset, &blocks);
             assert!(result.is_ok() || is_invalid_argument(result));
         }
     }
@@ -197,6 +197,22 @@ fn rebuilt_index_hides_no_binding_that_a_blob_overwrote() {
         replica.rebuild_indexes();
         replica.assert_verifies_after_a_repair(&Replica::new(segment_len));
     }
+}
+
+#[test]
+fn repairs_damage_before_a_misplaced_record_without_hashes() {
+    let [mut replica, peer] = [(); 2].map(|()| Replica::new(1 << 20));
+    replica.misplace_records(0, 60, 1);
+    replica.write_bytes(20 * RECORD_LEN + 20, &[0xff]);
+    replica.rebuild_indexes();
+    let (reader, misplaced) =
+        (replica.archive.create_reader(), replica.read_prefix().split_off(4096));
+    let offset = reader.list_damage().unwrap().pop_first().unwrap();
+    reader
+        .repair(offset, &peer.archive.create_reader().read_copy(offset..PREFIX_LEN).unwrap())
+        .unwrap();
+    assert!(find_number(&replica.archive, NUMBERS.start + 20).unwrap().is_some());
+    assert!(replica.read_prefix().ends_with(&misplaced));
 }
 
 #[test]

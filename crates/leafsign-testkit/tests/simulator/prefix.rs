@@ -1,0 +1,184 @@
+//! Records without anchors that a misdirected write has replaced before their verification.
+
+use leafsign_ledger::state::BlobKind;
+use leafsign_ledger::storage::Record;
+use leafsign_protocol::Slot;
+use leafsign_protocol::mutants::Mutant;
+use leafsign_protocol::operator::{OperatorError, OperatorRequest};
+use leafsign_testkit::simulator::{
+    Answer, Fault, MAIN_KEY, NodeId, Property, Request, Settings, World,
+};
+
+use crate::script::*;
+
+/// Their records fill several blocks.
+const REQUEST_COUNT: usize = 150;
+/// The indexes of bindings in different blocks.
+const BINDING_INDEXES: [usize; 3] = [20, 80, 140];
+
+fn create_prefix_settings() -> Settings {
+    let mut settings =
+        Settings { first_version: 4, has_unanchored_prefix: true, ..create_settings() };
+    settings.timing.checkpoint_interval_ms = 500;
+    settings
+}
+
+fn assert_signed(world: &mut World, requests: &[Request]) -> Outcome {
+    for request in requests {
+        let answer = world.call_signer(0, request.clone(), 10_000)?;
+        assert!(matches!(answer, Some(Answer::Signature(..))), "{request}: {answer:?}");
+    }
+    Ok(())
+}
+
+/// Returns the requests of a prefix that has just ended, and its bytes.
+fn fill_prefix(world: &mut World) -> Outcome<(Vec<Request>, Vec<u8>)> {
+    let requests = Vec::from_iter((0..REQUEST_COUNT).map(|_| world.create_sign_request(MAIN_KEY)));
+    assert_signed(world, &requests)?;
+    // A restart would append the records after the checkpoint again.
+    world.run_for(1500)?;
+    world.finish_prefix()?;
+    assert!(!world.has_prefix_anchor());
+    Ok((requests, world.read_prefix(Slot(0))))
+}
+
+/// Overwrites the selected record at each of a replica's `indexes` with the one before it, and makes
+/// every replica index and verify its archive again.
+fn misplace_records(world: &mut World, indexes: [&[usize]; 3], is_selected: fn(&Record) -> bool) {
+    let (prefix, ranges) =
+        (world.read_prefix(Slot(0)), world.list_prefix_records(Slot(0), is_selected));
+    for (slot, indexes) in world.list_slots().into_iter().zip(indexes) {
+        for &index in indexes {
+            assert_eq!(ranges[index - 1].len(), ranges[index].len());
+            world.overwrite_prefix(
+                slot,
+                ranges[index].start as u64,
+                &prefix[ranges[index - 1].clone()],
+            );
+        }
+        world.rebuild_archive_indexes(slot);
+    }
+}
+
+fn is_binding(record: &Record) -> bool {
+    matches!(record, Record::Binding(_))
+}
+
+fn is_blob<const KIND: u8>(record: &Record) -> bool {
+    matches!(record, Record::Blob { kind, .. } if *kind == KIND)
+}
+
+fn assert_repaired(world: &mut World, requests: &[Request], expected: &[u8]) -> Outcome {
+    assert_signed(world, requests)?;
+    assert!(world.run_until(10_000, |world| world.are_all_replicas_ready()
+        && world.are_archives_verified())?);
+    assert!(world.list_slots().into_iter().all(|slot| world.read_prefix(slot) == expected));
+    assert_signed(world, requests)
+}
+
+fn assert_repairs(indexes: [&[usize]; 3], is_selected: fn(&Record) -> bool) {
+    assert_passes(&create_prefix_settings(), |world| {
+        let (requests, expected) = fill_prefix(world)?;
+        misplace_records(world, indexes, is_selected);
+        assert_repaired(world, &requests, &expected)
+    });
+}
+
+#[test]
+fn repairs_one_replica() {
+    assert_repairs([&BINDING_INDEXES, &[], &[]], is_binding);
+}
+
+#[test]
+fn one_intact_copy_outvotes_two_equal_ones() {
+    assert_repairs([&[20], &[20], &[]], is_binding);
+}
+
+#[test]
+fn combines_three_copies_that_all_fail() {
+    assert_repairs([&[20], &[80], &[140]], is_binding);
+}
+
+/// The chain covers none of these records, and the vote alone would choose the wrong one.
+#[test]
+fn keys_decide_between_the_copies_of_a_tree() {
+    assert_repairs([&[2], &[2], &[]], is_blob::<{ BlobKind::Summary as u8 }>);
+    assert_repairs([&[2], &[2], &[]], is_blob::<{ BlobKind::Leaves as u8 }>);
+    assert_repairs([&[2], &[2], &[]], is_blob::<{ BlobKind::Certificate as u8 }>);
+}
+
+#[test]
+fn repairs_after_the_anchor_what_each_pair_of_replicas_lacks() {
+    assert_passes(&create_prefix_settings(), |world| {
+        let (requests, expected) = fill_prefix(world)?;
+        assert_repaired(world, &requests[..1], &expected)?;
+        let ranges = world.list_prefix_records(Slot(0), is_binding);
+        for (slot, indexes) in world.list_slots().into_iter().zip([[20, 80], [80, 140], [20, 140]])
+        {
+            for index in indexes {
+                world.overwrite_prefix(
+                    slot,
+                    ranges[index].start as u64,
+                    &expected[ranges[index - 1].clone()],
+                );
+            }
+        }
+        assert_signed(world, &requests)?;
+        assert!(world.run_until(20_000, |world| {
+            world.list_slots().into_iter().all(|slot| world.read_prefix(slot) == expected)
+        })?);
+        Ok(())
+    });
+}
+
+#[test]
+fn empty_replica_and_restored_backup_verify_against_the_anchor() {
+    assert_passes(&create_prefix_settings(), |world| {
+        let (requests, expected) = fill_prefix(world)?;
+        assert_repaired(world, &requests[..1], &expected)?;
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Replica(Slot(1))]));
+        assert_repaired(world, &requests, &expected)?;
+        take_backup(world)?;
+        restore_backup(world, 1)?;
+        world.wait_for_recovery()?;
+        assert_repaired(world, &requests, &expected)
+    });
+}
+
+fn lose_a_binding_on_every_replica(world: &mut World) -> Outcome<Vec<Request>> {
+    let (requests, _) = fill_prefix(world)?;
+    misplace_records(world, [&[20]; 3], is_binding);
+    assert!(world.run_until(10_000, |world| world.find_failed_verification().is_some())?);
+    Ok(requests)
+}
+
+#[test]
+fn catches_a_lookup_in_an_unverified_prefix() {
+    assert_caught(
+        Mutant::TrustsUnverifiedPrefix,
+        Property::Idempotence,
+        create_prefix_settings(),
+        |world| {
+            let requests = lose_a_binding_on_every_replica(world)?;
+            world.call_signer(0, requests[20].clone(), 3000).map(drop)
+        },
+    );
+}
+
+#[test]
+fn defers_requests_until_the_operator_accepts_a_loss() {
+    assert_passes(&create_prefix_settings(), |world| {
+        let requests = lose_a_binding_on_every_replica(world)?;
+        assert!(!try_sign(world, 0, MAIN_KEY, 2000)?);
+        let slot = world.find_failed_verification().expect("the verification still fails");
+        world.call_replica(slot, OperatorRequest::AcceptArchive)?.expect("it needs an acceptance");
+        assert!(world.run_until(10_000, World::are_archives_verified)?);
+        sign(world, MAIN_KEY)?;
+        assert_signed(world, &requests[30..])?;
+        let reply = world.call_replica(slot, OperatorRequest::AcceptArchive)?;
+        assert!(matches!(reply, Err(OperatorError::Refused(_))), "{reply:?}");
+        // The final check would retry the lost binding, whose new leaf the operator has accepted.
+        world.forget_sign_requests();
+        Ok(())
+    });
+}
