@@ -29,6 +29,8 @@ pub struct Verification {
     /// Each replaces records that the ledger had lost.
     pub placeholder_count: u64,
     pub key_count: usize,
+    /// The keys that could not sign again after a restore of this state without the stores.
+    pub sectorless_key_count: usize,
     /// How the records contradict the state's audit chain. Each is valid, but some were lost or overwritten.
     pub audit_chain_failure: Option<String>,
 }
@@ -144,6 +146,7 @@ impl Backup {
             binding_count: 0,
             placeholder_count: 0,
             key_count: keys.len(),
+            sectorless_key_count: state.keys.iter().filter(|it| !it.sectors.is_accepted()).count(),
             audit_chain_failure: None,
         };
         let mut audit_head = AuditHead::default();

@@ -39,6 +39,14 @@ const SCRUB_STEP_SECONDS: u64 = 2000;
 /// A replica closes a checkpoint's export if it is not read, as during a slow upload.
 const EXPORT_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 
+/// Returns a clause for a state after a recovery without the stores, and otherwise nothing.
+pub(super) fn describe_recovery_generation(mark: Mark) -> String {
+    match mark.epoch().get_generation() {
+        0 => String::new(),
+        generation => format!(", in recovery generation {generation}"),
+    }
+}
+
 #[derive(clap::Args)]
 pub struct Args {
     /// A directory, or an s3://, gs:// or az:// URL; a generation is added to the backup there
@@ -244,10 +252,14 @@ impl BackupJob<'_> {
             "archive_len": checkpoint.archive_len,
             "copied_len": copied_len,
             "generation": number,
+            "recovery_generation": checkpoint.mark.epoch().get_generation(),
             "repaired_count": damage.pieces.len(),
         });
         let (time, slot) = (format_time(checkpoint.wall_time_ms), source.slot);
-        let text = format!("backed up to {time}: {copied_len} new bytes from {slot}");
+        let text = format!(
+            "backed up to {time}: {copied_len} new bytes from {slot}{}",
+            describe_recovery_generation(checkpoint.mark)
+        );
         print_result(self.options, &document, |_| text).map(drop).map_err(BackupError::Fatal)
     }
 

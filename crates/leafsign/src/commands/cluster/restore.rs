@@ -53,12 +53,18 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     })?;
 
     let text = format!(
-        "restored {data_dir_name} to {}\nStart the replicas and a signer, then run:\n  leafsign \
+        "restored {data_dir_name} to {}{}\nStart the replicas and a signer, then run:\n  leafsign \
          recover --operator-config {} --restored",
         format_time(generation.wall_time_ms),
+        super::backup::describe_recovery_generation(generation.mark),
         args.operator_config.as_deref().map_or(OPERATOR_FILE.into(), quote_path)
     );
-    let document = serde_json::json!({ "wall_time_ms": generation.wall_time_ms, "archive_len": generation.archive_len, "generation": generation.number });
+    let document = serde_json::json!({
+        "wall_time_ms": generation.wall_time_ms,
+        "archive_len": generation.archive_len,
+        "generation": generation.number,
+        "recovery_generation": generation.mark.epoch().get_generation(),
+    });
     print_result(options, &document, |_| text)?;
     Ok(())
 }

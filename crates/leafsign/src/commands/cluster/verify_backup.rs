@@ -30,6 +30,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         binding_count,
         placeholder_count,
         key_count,
+        sectorless_key_count,
         audit_chain_failure,
     } = (backup.verify_generation(&generation, key.as_ref()))
         .map_err(|error| suggest_generation(&backup, error))
@@ -59,8 +60,11 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
             .list_generations()
             .map(|generation| (generation, backup.find_missing_object(generation).is_none())),
     );
+    let recovery_generation = generation.mark.epoch().get_generation();
     let document = serde_json::json!({
         "generation": number,
+        "recovery_generation": recovery_generation,
+        "sectorless_key_count": sectorless_key_count,
         "wall_time_ms": generation.wall_time_ms,
         "archive_len": generation.archive_len,
         "record_count": record_count,
@@ -73,6 +77,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
                 "number": generation.number,
                 "wall_time_ms": generation.wall_time_ms,
                 "archive_len": generation.archive_len,
+                "recovery_generation": generation.mark.epoch().get_generation(),
                 "complete": is_complete,
             })
         })),
@@ -90,9 +95,14 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
             Some(_) => format!("all {key_count} keys unwrap to their public keys"),
             None => format!("its {key_count} keys are NOT checked: pass --key-encryption-key-file"),
         };
+        let sectors = match sectorless_key_count {
+            0 => String::new(),
+            count => format!("; without the stores, {count} of its keys could never sign again"),
+        };
         format!(
             "{}\ngeneration {number} is intact: {record_count} records, {binding_count} of them \
-             bindings\nthe audit log's hash chain matches the state\n{keys}",
+             bindings\nthe audit log's hash chain matches the state\n{keys}\n\
+             the ledger was in recovery generation {recovery_generation}{sectors}",
             format_table_with_header(["GENERATION", "TIME", "ARCHIVE BYTES", "OBJECTS"], rows)
                 .trim_end()
         )
