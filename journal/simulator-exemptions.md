@@ -7,11 +7,10 @@ A seed passes despite everything on this page. An exemption should cover only th
 | `exemption.` | accepts | only if |
 |---|---|---|
 | `RetryChanged.LostInRestore`, `RevocationLostInRestore` | A second signature for a request, or one with a revoked token | The two entries are on different branches, with a restore since their fork. |
-| `RetryChanged.VoidedByRestore` | A second signature for a request | A restore of 0.2.0's data voided the first binding. |
-| `UnreportedStoreRollback`, `RetryChanged.UnreportedStoreRollback` | A reused leaf, a lost binding, lease, revocation, update or refusal, or counters without them | One side of that conflict is on a branch that a rollback of the stores lost, and the other side's history lacks that branch. The rollback of one store with a minority of the heads never counts. **No other exemption accepts a reused leaf.** |
+| `UnreportedStoreRollback`, `RetryChanged.UnreportedStoreRollback` | A reused leaf, a lost binding, lease, revocation, update or refusal, or counters without them | One side of that conflict is on a branch that a rollback of the stores lost, and the other side's history lacks that branch. Both sides are in one generation. The rollback of one store with a minority of the heads never counts. A duplicated request that creates an object of an emptied store again is a rollback of that store. **No other exemption accepts a reused leaf.** |
 | `HeadInFailedStore` | A slot without a vote until its new ID is promoted | A fault hit that slot's requests to the store of its head, or to either store of its transfer, within the last 5 s. |
-| `KeyFrozen` | A recovery after which the main key is frozen | A committed entry froze it: a seal with a cause, a client's request, or a restore of data from before version 4 that lost a key. Every signer must sign with a new key instead. |
-| `KeyExhausted` | The same for an exhausted key | The committed entries have bound or skipped every leaf. Each skip has an upper bound, that by time too. |
+| `KeyFrozen` | A recovery after which the main key is frozen | A committed entry froze it: a seal with a cause, or a client's request. Every signer must sign with a new key instead. |
+| `KeyExhausted` | The same for an exhausted key | The committed entries have bound or skipped every leaf of the generation's sector. Each skip within a sector has an upper bound. Only a key whose history has accepted no sectors may lose all its leaves in a generation. |
 
 `limit.UnreportedStoreRollback` counts the forks and the cold starts that lose such a branch.
 
@@ -21,24 +20,26 @@ After the faults, every replica must be ready and every signer must sign within 
 
 | remedy | allowed if |
 |---|---|
-| `recover --nothing-lost`, or a refill of emptied stores | No process has survived; the switch to heads is unfinished; or the status reports the wait for a confirmation, and a head is lost, is not promoted, or has a mark that no log passes, after its replica's disk was lost or damaged. |
-| `recover --restored` | A rolled-back disk has not been ready since; no log has the last commit; no majority has an intact disk and its head; a branch or a seal is not restored yet; a restore is unfinished; a false refill has claimed a head; a replica was copied, and no log passes most marks; or a store was rolled back, or more than one or the only one was damaged. |
+| `recover --nothing-lost` | No process has survived; or the status reports the wait for a confirmation, and a head is lost, is not promoted, or has a mark that no log passes, after its replica's disk was lost or damaged. |
+| `recover --restored` | A rolled-back disk has not been ready since; no log has the last commit; no majority has an intact disk and its head; a branch or a seal is not restored yet; a restore is unfinished; a later generation has committed; a replica was copied, and no log passes most marks; or a store was rolled back, or more than one or the only one was damaged. |
 
-During the faults the operator answers any seal. If the stores stay intact, three of four answers are random. The operator also rescues a run as follows:
+During the faults the operator answers any seal. If the stores stay intact, three of four answers are random. So they are in half of the seeds with the faults of generations, where the stores are also emptied and rolled back. One in six restores ends after its claims.
+The number of a generation is always true: the operator repeats it only on the same stores, and only if it has logged nothing or no store was damaged. The operator also rescues a run as follows:
 
 | action | when | counter |
 |---|---|---|
 | Puts a random backup on one replica | A restore is allowed, and no running replica has the first backup's entries. | |
 | Abandons every missing replica | In each restore | |
 | Accepts the loss of keys | A refusal names them. | `accepted_key_losses` |
-| Repeats a restore with `--stores-lost` | The refusal advises it, or asks for `--stores-intact` after one store's rollback; and stores were damaged as above, were declared lost before, or a forced move has not filled its destination. | `cold_start.stores_lost` |
-| Restarts all replicas with other `reservation_stores` | Before a restore or a refill, they do not name the set with the current record. | |
-| Declares the stores lost, and empties those with an earlier or a foreign record | No set has a current record in a majority, as between a move's retirement and its fill. | |
-| Upgrades the remaining replicas | A recovery on other stores is refused with that advice. | |
+| Starts a generation | Most stores were emptied or rolled back. Or a restore's refusal advises it, or asks for `--stores-intact` after one store's rollback; and stores were damaged as above, or a generation was asked for before. | `cold_start.generation` |
+| Empties every store | The ledger commits although most records are lost, and the refill's refusal advises a generation. | `abandoned_stores` |
+| Empties the stores of a second cluster | Its generation is refused. | |
+| Restarts all replicas with other `reservation_stores` | Before a restore, they do not name the set with the current record. | |
+| Declares the stores lost, and empties those with an earlier or a foreign record | No set has a current record in a majority, as between a move's retirement and its fill, and a store was damaged or a generation was asked for. | |
+| Upgrades the remaining replicas | A command is refused while one of them runs the previous release. | |
 | Refills a store | The leader reports it as empty. | `refills` |
 | Repeats a move | It is unfinished. | |
 | Empties a move's destination | The faults have ended, and the move is refused because another history has used it. | `emptied_destinations` |
-| Restarts a process of 0.3.0 with the current build | The faults have ended, no replica is ready, and a head excludes that release (H13), after a revert past that replica's upgrade or once an entry has version 4. | `restarted_old_builds` |
 | Erases a replica's disk, once; the 45 s start again | It reports a record that is lost with its index, an index file was damaged, and no replica that has applied as much has the record. | `removed_unindexed_archives` |
 | Restarts a replica | It has exited, or its disk still fails when the faults end. One that exits for its version gets the current build. | `replica_stopped_by_*` |
 
@@ -54,13 +55,13 @@ None of these accepts a reused leaf or a changed retry.
 | A damaged file | The same, and any exit of that replica | The disk is replaced. |
 | A failing disk | Any exit of that replica | The process's end |
 | A restore | A confirmed update that it dropped is missing, or its copy is refused. | That update only |
-| A rollback of a store | A second entry at the position of an earlier one, a lineage that skips an earlier commit, and an old value or second copy of a head that the store had | Entries and IDs from before it only |
-| The same, or `--stores-lost` | A leaf that only an earlier set of stores reserves | The run's end |
+| A rollback of a store | A second entry at the position of an earlier one, and an old value or second copy of a head that the store had | Entries and IDs from before it only |
+| The same | A leaf that only an earlier set of its generation's stores reserves | The run's end |
+| The start of a second cluster | An update that one cluster refuses or answers, and the other applies | The updates that are sent or answered while both run |
 | A copy or a revert of a replica | Two entries at one position of that slot's ballots, and a seal | The run's end |
 | A restart beside a partition, a restart of a majority, or damaged stores | A reported seal; the remedy is still checked. | The run's end |
 | A failing store beside a replica that has restarted, or whose head took a proxy write (seed 91005125 at bc695b6), and that has not served since, while the status names H10's wait | A reported seal; the remedy is still checked. | The run's end |
-| A slot without a vote, and failing stores that leave the others no majority, while the status offers to finish the upgrade from 0.2.0 | A reported seal; the remedy is still checked. | The run's end |
-| A rollback, a copy or a restore | A logged seal. It may freeze keys only after stores were damaged as above. | The run's end |
+| A rollback, a copy or a restore | A logged seal. It may freeze keys only after a rollback of a store of its generation, or in a cold start, of any. | The run's end |
 | Altered memory | Refused decisions, the leaves that they skip, and an exit by the counters' assertion or for divergence | The run's end |
 | A damaged archive segment | `skipped_by_faulty_tree`, in a history with a `SkipTree` | The run's end |
 | A wrong tree job | Withheld signatures, and `skipped_by_faulty_tree` | The run's end |

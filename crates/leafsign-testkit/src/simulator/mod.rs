@@ -100,7 +100,7 @@ pub fn run_seed(seed: u64) -> Report {
         let end_ms = world.now_ms + rng.u64(6_000..25_000);
         world.start_workload();
         let schedule = Schedule::generate(rng.fork(), &world.settings, world.now_ms..end_ms);
-        world.operator.is_careless = schedule.are_stores_safe;
+        world.operator.is_careless = schedule.is_operator_careless;
         world.schedule = Some(Box::new(schedule));
         while world.now_ms < end_ms {
             world.run_for(rng.u64(100..2500))?;

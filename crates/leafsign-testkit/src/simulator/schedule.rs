@@ -209,8 +209,9 @@ pub struct Schedule {
     /// The later steps of a fault, each with its time.
     queued_faults: Vec<(u64, Fault)>,
     altered_slot: Option<Slot>,
-    /// Whether the stores stay intact, so that the operator may give any answer.
-    pub are_stores_safe: bool,
+    /// Whether the operator may give any answer. After a rollback of the stores, a false one can reuse
+    /// leaves within a generation, but not between two.
+    pub is_operator_careless: bool,
     end_ms: u64,
 }
 
@@ -245,7 +246,7 @@ impl Schedule {
     pub fn generate(mut rng: Rng, settings: &Settings, period_ms: Range<u64>) -> Self {
         let tolerates_rollback = settings.store_count == 3;
         let divisor = choose(&mut rng, &[1, 1, 3]);
-        let (kinds, are_stores_safe) = match rng.u8(..100) {
+        let (kinds, is_operator_careless) = match rng.u8(..100) {
             0..15 => ([BENIGN_KINDS, DISK_LOSS_KINDS, STORE_LOSS_KINDS].concat(), false),
             15..22 => ([BENIGN_KINDS, ALTERATION_KINDS].concat(), false),
             22..42 if tolerates_rollback => {
@@ -253,7 +254,7 @@ impl Schedule {
             }
             42..57 => (
                 [BENIGN_KINDS, DISK_LOSS_KINDS, STORE_LOSS_KINDS, GENERATION_KINDS].concat(),
-                false,
+                rng.bool(),
             ),
             _ => ([BENIGN_KINDS, DISK_LOSS_KINDS, COPY_KINDS].concat(), true),
         };
@@ -277,7 +278,7 @@ impl Schedule {
             pending_rollback: None,
             queued_faults: Vec::new(),
             altered_slot: None,
-            are_stores_safe,
+            is_operator_careless,
             end_ms: period_ms.end,
             rng,
         }

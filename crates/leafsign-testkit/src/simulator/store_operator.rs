@@ -145,8 +145,16 @@ impl World {
     /// restarts them with those.
     pub(super) fn configure_live_stores(&mut self) -> bool {
         // Between a move's retirement of the old stores and its filling of the new ones, none is live.
-        self.checker.causes.are_stores_lost |= self.find_live_store_set().is_none();
-        let store_set = self.find_live_store_set().unwrap_or_else(|| self.prepare_successor_set());
+        // A restore then finishes the move, if every store is intact.
+        let store_set = self.find_live_store_set().unwrap_or_else(|| {
+            let (store_set, stale_indexes) = self.find_successor_set();
+            let causes = &mut self.checker.causes;
+            causes.are_stores_lost |= causes.has_damaged_stores || causes.highest_generation > 0;
+            if causes.are_stores_lost {
+                stale_indexes.into_iter().for_each(|index| self.erase_disk(NodeId::Store(index)));
+            }
+            store_set
+        });
         let is_configured = self.runs_with_store_set(store_set);
         if !is_configured {
             self.configure_stores(store_set);
@@ -158,8 +166,8 @@ impl World {
     }
 
     /// Returns the set that the latest retired record names, or else the latest one with a record.
-    /// Stores of it with an earlier record, or one of another set, are replaced by empty ones.
-    fn prepare_successor_set(&mut self) -> usize {
+    /// Also returns those of its stores that have an earlier record, or one of another set.
+    fn find_successor_set(&self) -> (usize, Vec<usize>) {
         let records = self.stores.iter().filter_map(|store| store.read_record());
         // A placeholder, or the record of an earlier move, can name a set that is itself retired.
         let records = Vec::from_iter(records);
@@ -182,15 +190,12 @@ impl World {
             |store_set: &usize| Some(compute_store_ids(&list_store_urls(*store_set))) == ids;
         let store_set =
             (0..STORE_SETS.len()).find(has_ids).unwrap_or(self.get_configured_store_set());
-        for index in STORE_SETS[store_set] {
-            let record = self.stores[*index].read_record();
-            if record.is_some_and(|record| {
+        let is_stale = |index: &usize| {
+            self.stores[*index].read_record().is_some_and(|record| {
                 Some(get_revision(&record)) < revision || Some(&record.store_ids) != ids.as_ref()
-            }) {
-                self.erase_disk(NodeId::Store(*index));
-            }
-        }
-        store_set
+            })
+        };
+        (store_set, STORE_SETS[store_set].iter().copied().filter(is_stale).collect())
     }
 
     fn runs_with_store_set(&self, store_set: usize) -> bool {

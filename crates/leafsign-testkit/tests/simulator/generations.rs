@@ -93,6 +93,32 @@ fn old_cluster_signs_to_the_end_of_its_sector_beside_the_new_generation() {
     });
 }
 
+/// A further generation would give up half of the leaves that the second cluster has left.
+#[test]
+fn mark_of_a_later_generation_stops_the_old_cluster_without_advising_another() {
+    assert_passes(&create_settings(), |world| {
+        let cluster = SecondCluster {
+            backup: 0,
+            store_set: 2,
+            duration_ms: 10_000,
+            replaces_originals: false,
+        };
+        let end_ms = world.now_ms + cluster.duration_ms;
+        world.inject_fault(Fault::RunSecondCluster(cluster));
+        world.operate_copies(true);
+        wait_for_seal(world)?;
+        start_generation(world)?;
+        assert!(try_sign(world, 1, MAIN_KEY, 3000)?, "the second cluster does not sign");
+        // Its signer then connects to the old cluster.
+        world.run_for(end_ms + 5000 - world.now_ms)?;
+        let advice = wait_for_seal(world)?;
+        assert!(!advice.contains("--stores-lost"), "{advice}");
+        assert!(!world.get_counters().contains_key("seals_with_suspect_keys"));
+        assert_refused(restore_on_intact_stores(world)?, "shows generation 1");
+        Ok(())
+    });
+}
+
 #[test]
 fn starts_a_generation_with_every_clock_wrong() {
     assert_passes(&create_settings(), |world| {

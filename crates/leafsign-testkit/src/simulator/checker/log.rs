@@ -116,7 +116,9 @@ impl Checker {
                 mark.position
             )
         })?;
-        self.has_unrestored_branch |= is_fork;
+        // The marks of a later generation seal this one.
+        let is_outdated = self.last_commits.keys().any(|other| *other > get_generation(mark));
+        self.has_unrestored_branch |= is_fork || is_outdated;
         let mut is_restore = false;
         for decision in self.history.get_entry(mark).decisions.clone() {
             tracing::trace!(index = mark.position.index, "{:.200}", format!("{decision:?}"));
