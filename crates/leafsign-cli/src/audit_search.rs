@@ -5,11 +5,13 @@ use std::path::Path;
 
 use anyhow::{Context, bail};
 use bytes::Bytes;
+use clap::ValueEnum;
 use leafsign_client::{Client, Error, Message};
 use leafsign_lms::{HssPublicKey, HssSignature, verify_lms};
 use leafsign_protocol::admin::KeyStatus;
 use leafsign_protocol::audit::{AuditQuery, AuditRecord};
 use leafsign_protocol::{KeyLeafIndex, MessageDigest};
+use rayon::prelude::*;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
@@ -20,8 +22,8 @@ const QUEUED_PAGE_COUNT: usize = 3;
 /// A file in every form in which `sign` can have sent it.
 pub struct SearchedFile {
     content: Message,
-    sha256_digest: Bytes,
-    sha384_digest: Bytes,
+    /// One for each [`Prehash`].
+    digests: Vec<Bytes>,
 }
 
 /// The leaf that a signature names.
@@ -41,23 +43,19 @@ pub struct PagePipeline<T>(mpsc::Receiver<JoinHandle<Result<T, Error>>>);
 impl SearchedFile {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let content = Message::from(open_message_file(path)?);
-        let (sha256_digest, sha384_digest) = rayon::join(
-            || Prehash::Sha256.compute_digest(&content),
-            || Prehash::Sha384.compute_digest(&content),
-        );
-        Ok(Self { content, sha256_digest: sha256_digest?, sha384_digest: sha384_digest? })
+        let prehashes = Prehash::value_variants().par_iter();
+        let digests =
+            prehashes.map(|prehash| prehash.compute_digest(&content)).collect::<Result<_, _>>()?;
+        Ok(Self { content, digests })
     }
 
     /// Returns every `digest` that a record of this file can have.
     pub fn list_record_digests(&self) -> Vec<String> {
-        [&self.sha256_digest, &self.sha384_digest]
-            .map(|digest| list_record_digests(digest))
-            .concat()
+        self.digests.iter().flat_map(|digest| list_record_digests(digest)).collect()
     }
 
     fn is_signed_by(&self, public_key: &[u8], signature: &[u8]) -> anyhow::Result<bool> {
-        let digests =
-            [&self.sha256_digest, &self.sha384_digest].map(|digest| digest.clone().into());
+        let digests = Vec::from_iter(self.digests.iter().cloned().map(Message::from));
         for message in digests.iter().chain([&self.content]) {
             if Message::verify_signature(message, public_key, signature)?.is_ok() {
                 return Ok(true);
@@ -67,7 +65,7 @@ impl SearchedFile {
     }
 }
 
-/// Returns every `digest` that a record can have if `file_digest` is the SHA-256 or SHA-384 of the
+/// Returns every `digest` that a record can have if `file_digest` is a [`Prehash`] of the
 /// signed file. A record holds the SHA-256 of the message, which with `--prehash` is `file_digest`.
 pub fn list_record_digests(file_digest: &[u8]) -> Vec<String> {
     let unhashed =

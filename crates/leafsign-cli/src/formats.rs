@@ -7,10 +7,14 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use bytes::Bytes;
 use leafsign_client::{Message, MessageFile};
-use leafsign_formats::{FormatError, decode_public_key, decode_signature};
+use leafsign_formats::{
+    FormatError, PublicKeyFormat, decode_public_key, decode_signature, encode_public_key,
+    format_c_array,
+};
 use leafsign_lms::{HssPublicKey, encode_hss_prefix};
+use leafsign_protocol::DeviceProfile;
 use sha2::digest::DynDigest;
-use sha2::{Sha256, Sha384};
+use sha2::{Sha256, Sha384, Sha512};
 
 use crate::input::{is_standard_input, open_input, read_small_file};
 
@@ -21,11 +25,32 @@ const PIPE_BUFFER_LEN: usize = 256 * 1024;
 pub enum Prehash {
     Sha256,
     Sha384,
+    Sha512,
+}
+
+/// A value of `sign --prehash`.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum PrehashOption {
+    None,
+    Sha256,
+    Sha384,
+    Sha512,
+}
+
+impl From<PrehashOption> for Option<Prehash> {
+    fn from(option: PrehashOption) -> Self {
+        match option {
+            PrehashOption::None => None,
+            PrehashOption::Sha256 => Some(Prehash::Sha256),
+            PrehashOption::Sha384 => Some(Prehash::Sha384),
+            PrehashOption::Sha512 => Some(Prehash::Sha512),
+        }
+    }
 }
 
 /// Every value of `--prehash` with which a file can have been signed.
-pub const MESSAGE_FORMS: [Option<Prehash>; 3] =
-    [None, Some(Prehash::Sha256), Some(Prehash::Sha384)];
+pub const MESSAGE_FORMS: [Option<Prehash>; 4] =
+    [None, Some(Prehash::Sha256), Some(Prehash::Sha384), Some(Prehash::Sha512)];
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, clap::ValueEnum)]
 pub enum SignatureFormat {
@@ -35,7 +60,57 @@ pub enum SignatureFormat {
     Lms,
 }
 
+/// A value of `key public --format`.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum PublicKeyFormatOption {
+    /// HSS public key of RFC 8554
+    #[value(alias = "hss")]
+    Raw,
+    /// Bare LMS public key, for keys with one level
+    Lms,
+    /// SubjectPublicKeyInfo of RFC 9708
+    Der,
+    /// The same in PEM
+    Pem,
+    /// The raw key as a C array
+    #[value(alias = "c-array")]
+    C,
+    /// The bare LMS key as a C array
+    CLms,
+}
+
+impl PublicKeyFormatOption {
+    pub fn encode_public_key(self, key: &str, public_key: &[u8]) -> Result<Vec<u8>, FormatError> {
+        let format = match self {
+            Self::Raw | Self::C => PublicKeyFormat::Raw,
+            Self::Lms | Self::CLms => PublicKeyFormat::Lms,
+            Self::Der => PublicKeyFormat::Der,
+            Self::Pem => PublicKeyFormat::Pem,
+        };
+        let bytes = encode_public_key(public_key, format)?;
+        Ok(if matches!(self, Self::C | Self::CLms) {
+            format_c_array(&format!("leafsign_{key}_public_key"), &bytes).into()
+        } else {
+            bytes
+        })
+    }
+}
+
+impl From<Option<DeviceProfile>> for PublicKeyFormatOption {
+    fn from(profile: Option<DeviceProfile>) -> Self {
+        if profile.is_some_and(DeviceProfile::is_bare_lms) { Self::Lms } else { Self::Raw }
+    }
+}
+
 impl Prehash {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Sha256 => "sha256",
+            Self::Sha384 => "sha384",
+            Self::Sha512 => "sha512",
+        }
+    }
+
     /// Returns the digest of `message`. Blocks.
     pub fn compute_digest(self, message: &Message) -> Result<Bytes, leafsign_client::Error> {
         let mut hasher = self.create_hasher();
@@ -54,6 +129,7 @@ impl Prehash {
         match self {
             Self::Sha256 => Box::new(Sha256::default()),
             Self::Sha384 => Box::new(Sha384::default()),
+            Self::Sha512 => Box::new(Sha512::default()),
         }
     }
 }

@@ -27,7 +27,7 @@ pub mod login;
 pub mod output;
 pub mod output_file;
 mod platform;
-mod profiles;
+pub mod profiles;
 mod program;
 mod redaction;
 mod sign_jobs;

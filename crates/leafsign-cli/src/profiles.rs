@@ -1,9 +1,15 @@
 //! What a key's device profile means for the commands.
 
+use std::fmt::Display;
+
+use bytes::Bytes;
+use leafsign_client::Client;
+use leafsign_formats::{FormatError, PublicKeyFormat, convert_signature_to_lms, encode_public_key};
 use leafsign_lms::{HssPublicKey, KeyParams};
 use leafsign_protocol::DeviceProfile;
 
-use crate::formats::{Prehash, SignatureFormat};
+use crate::UsageError;
+use crate::formats::{Prehash, PrehashOption, SignatureFormat};
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum ProfileName {
@@ -25,17 +31,83 @@ impl From<ProfileName> for DeviceProfile {
     }
 }
 
-/// Returns the defaults of `sign --prehash` and `--format`.
-pub fn get_sign_defaults(profile: Option<DeviceProfile>) -> (Option<Prehash>, SignatureFormat) {
-    let is_bare_lms = profile.is_some_and(DeviceProfile::is_bare_lms);
-    (
-        (profile == Some(DeviceProfile::Caliptra)).then_some(Prehash::Sha384),
-        if is_bare_lms { SignatureFormat::Lms } else { SignatureFormat::Hss },
-    )
+/// What is signed and how the signature is written, by the caller's options and the key's profile.
+#[derive(Clone, Copy)]
+pub struct SignSettings {
+    pub prehash: Option<Prehash>,
+    /// Whether `prehash` comes from the key's profile.
+    pub is_prehash_implied: bool,
+    pub format: SignatureFormat,
+}
+
+impl SignSettings {
+    pub fn new(
+        prehash: Option<PrehashOption>,
+        format: Option<SignatureFormat>,
+        profile: Option<DeviceProfile>,
+    ) -> Self {
+        let default_prehash = (profile == Some(DeviceProfile::Caliptra)).then_some(Prehash::Sha384);
+        let is_bare_lms = profile.is_some_and(DeviceProfile::is_bare_lms);
+        let default_format = if is_bare_lms { SignatureFormat::Lms } else { SignatureFormat::Hss };
+        Self {
+            prehash: prehash.map_or(default_prehash, Into::into),
+            is_prehash_implied: prehash.is_none() && default_prehash.is_some(),
+            format: format.unwrap_or(default_format),
+        }
+    }
+
+    /// A digest that is hashed again gets a signature that no device accepts.
+    pub fn check_input_len(self, input: impl Display, len: u64) -> Result<(), UsageError> {
+        match self.prehash.filter(|_| self.is_prehash_implied) {
+            Some(prehash) if len == prehash.create_hasher().output_size() as u64 => {
+                Err(UsageError(format!(
+                    "{input} has the {len} bytes of a SHA-{} digest, and the key's profile would hash it: \
+                 pass --prehash none if it is the digest, or else --prehash {}",
+                    len * 8,
+                    prehash.as_str()
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Refuses a format that the key lacks.
+    pub fn check_public_key(self, public_key: &[u8]) -> Result<(), FormatError> {
+        match self.format {
+            SignatureFormat::Hss => Ok(()),
+            SignatureFormat::Lms => encode_public_key(public_key, PublicKeyFormat::Lms).map(drop),
+        }
+    }
+
+    pub fn encode_signature(self, hss_signature: &[u8]) -> Result<&[u8], FormatError> {
+        match self.format {
+            SignatureFormat::Hss => Ok(hss_signature),
+            SignatureFormat::Lms => convert_signature_to_lms(hss_signature),
+        }
+    }
+}
+
+/// Returns the raw public key of `key`, which is `pinned_key` if there is one, and its profile if that
+/// sets a default. Asks the cluster only if `pinned_key` leaves either open.
+pub async fn resolve_key(
+    client: &Client,
+    key: &str,
+    pinned_key: Option<Vec<u8>>,
+) -> anyhow::Result<(Bytes, Option<DeviceProfile>)> {
+    match pinned_key {
+        Some(public_key) if !can_have_sign_defaults(&HssPublicKey::parse(&public_key)?) => {
+            Ok((public_key.into(), None))
+        }
+        pinned_key => {
+            let status = client.get_key(key).await?;
+            let public_key = pinned_key.map_or_else(|| hex::decode(status.public_key), Ok)?;
+            Ok((public_key.into(), status.profile))
+        }
+    }
 }
 
 /// Returns whether a key with `public_key` can have a profile that changes those defaults.
-pub fn can_have_sign_defaults(public_key: &HssPublicKey<'_>) -> bool {
+fn can_have_sign_defaults(public_key: &HssPublicKey<'_>) -> bool {
     let is_accepted = |params| {
         [DeviceProfile::Caliptra, DeviceProfile::Mbedtls]
             .iter()

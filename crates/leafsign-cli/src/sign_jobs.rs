@@ -12,16 +12,15 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use leafsign_client::{BatchRequest, Client, Error, FileVersion, Message, MessageFile, Signature};
-use leafsign_formats::convert_signature_to_lms;
 use leafsign_lms::{HssPublicKey, HssSignature};
 use leafsign_protocol::{Attributes, ErrorCode, KeyLeafIndex};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
-use crate::UsageError;
-use crate::formats::{Prehash, SignatureFormat, open_message_file};
+use crate::formats::{Prehash, open_message_file};
 use crate::output::is_standard_output;
 use crate::output_file::write_file;
+use crate::profiles::SignSettings;
 use crate::upload_window::UploadWindow;
 
 /// A longer file is streamed by itself.
@@ -35,7 +34,6 @@ const CONCURRENT_GROUP_COUNT: usize = 16;
 const MIN_TRANSFER_LEN: u64 = 1024;
 /// What signing a file counts on the progress bar, beside its bytes.
 const FILE_PROGRESS_LEN: u64 = 64 * 1024;
-const SHA384_LEN: u64 = 48;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -53,10 +51,7 @@ pub struct SignOptions {
     pub key: String,
     /// Only for a single file.
     pub request_id: Option<String>,
-    pub prehash: Option<Prehash>,
-    /// Whether `prehash` comes from the key's profile.
-    pub is_prehash_implied: bool,
-    pub format: SignatureFormat,
+    pub settings: SignSettings,
     /// The file of the pinned public key.
     pub public_key_path: Option<PathBuf>,
 }
@@ -78,21 +73,6 @@ pub struct FileError {
 
 pub type FileResult = Result<SignedFile, FileError>;
 type SignResult = Result<Signature, FileError>;
-
-impl SignOptions {
-    /// A digest that is hashed again gets a signature that no device accepts.
-    pub fn check_input_len(&self, input: &Path, len: u64) -> Result<(), UsageError> {
-        if self.is_prehash_implied && len == SHA384_LEN {
-            return Err(UsageError(format!(
-                "{} has the {SHA384_LEN} bytes of a SHA-384 digest, and the profile of key {} would hash it: \
-                 pass --prehash none if it is the digest, or else --prehash sha384",
-                input.display(),
-                self.key
-            )));
-        }
-        Ok(())
-    }
-}
 
 impl From<anyhow::Error> for FileError {
     fn from(error: anyhow::Error) -> Self {
@@ -172,8 +152,8 @@ async fn try_each_file(
         signature_count_at_timeout: AtomicUsize::new(0),
     };
     let count_upload_bytes =
-        |range: &Range<usize>| count_transfer_bytes(&jobs[range.clone()], options.prehash);
-    let mut groups = split_into_groups(jobs, options.prehash).into_iter().peekable();
+        |range: &Range<usize>| count_transfer_bytes(&jobs[range.clone()], options.settings.prehash);
+    let mut groups = split_into_groups(jobs, options.settings.prehash).into_iter().peekable();
     let (mut running_groups, mut results) = (FuturesUnordered::new(), Vec::new());
     let mut window = UploadWindow::new(MAX_GROUP_BYTE_COUNT);
     // Both by the index of a group's first job.
@@ -258,7 +238,7 @@ impl FileSigner<'_> {
             (None, _) => self.sign_small_files(client, jobs).await,
         };
         self.detect_outage(baseline_count, &results);
-        let (format, outputs) = (self.options.format, jobs.to_vec());
+        let (settings, outputs) = (self.options.settings, jobs.to_vec());
         // The client has verified each signature, so it has the public key.
         let public_key = match results.iter().any(Result::is_ok) {
             true => client.get_public_key(&self.options.key).await.unwrap_or_default(),
@@ -268,7 +248,7 @@ impl FileSigner<'_> {
             outputs
                 .into_iter()
                 .zip(results)
-                .map(|(job, result)| write_signature(job, result?, format, &public_key))
+                .map(|(job, result)| write_signature(job, result?, settings, &public_key))
                 .collect()
         };
         let results =
@@ -297,20 +277,20 @@ impl FileSigner<'_> {
     }
 
     async fn sign_single_file(&self, client: &Client, job: &FileJob) -> anyhow::Result<Signature> {
-        let SignOptions { key, request_id, prehash, .. } = self.options;
+        let SignOptions { key, request_id, settings, .. } = self.options;
         let (client, input) =
             (client.with_annotations(job.annotations.clone())?, job.input.clone());
-        if let (Some(prehash), None) = (*prehash, job.len)
-            && !self.options.is_prehash_implied
+        if let (Some(prehash), None) = (settings.prehash, job.len)
+            && !settings.is_prehash_implied
         {
             let digest = spawn_blocking(move || prehash.compute_stream_digest(&input)).await??;
             return Ok(client.sign(key, request_id.as_deref(), digest).await?);
         }
         let file = Arc::new(open_message_file(&input)?);
-        self.options.check_input_len(&input, file.get_len())?;
+        settings.check_input_len(input.display(), file.get_len())?;
         let sign = async {
             let mut message = Message::File(file.clone());
-            if let Some(prehash) = *prehash {
+            if let Some(prehash) = settings.prehash {
                 message = spawn_blocking(move || prehash.compute_digest(&message)).await??.into();
             }
             Ok(client.sign(key, request_id.as_deref(), message).await?)
@@ -319,8 +299,10 @@ impl FileSigner<'_> {
     }
 
     async fn sign_small_files(&self, client: &Client, jobs: &[FileJob]) -> Vec<SignResult> {
-        let (prehash, inputs) =
-            (self.options.prehash, jobs.iter().map(|job| job.input.clone()).collect::<Vec<_>>());
+        let (prehash, inputs) = (
+            self.options.settings.prehash,
+            jobs.iter().map(|job| job.input.clone()).collect::<Vec<_>>(),
+        );
         let read_inputs =
             move || inputs.into_iter().map(|path| read_message(path, prehash)).collect::<Vec<_>>();
         let messages = spawn_blocking(read_inputs).await.expect("reading files does not panic");
@@ -390,19 +372,14 @@ fn read_message(path: PathBuf, prehash: Option<Prehash>) -> Result<Bytes, Error>
 fn write_signature(
     FileJob { input, output: path, version, .. }: FileJob,
     signature: Signature,
-    format: SignatureFormat,
+    settings: SignSettings,
     public_key: &[u8],
 ) -> FileResult {
     // A digest or a small file is read only once, before its request.
     if version.is_some() && version != input.metadata().ok().as_ref().map(FileVersion::from) {
         return Err(anyhow::anyhow!("the file changed while it was being signed").into());
     }
-    let bytes = match format {
-        SignatureFormat::Hss => &signature.bytes,
-        SignatureFormat::Lms => {
-            convert_signature_to_lms(&signature.bytes).map_err(anyhow::Error::from)?
-        }
-    };
+    let bytes = settings.encode_signature(&signature.bytes).map_err(anyhow::Error::from)?;
     if is_standard_output(&path) || !is_file_equal(&path, bytes) {
         write_file(&path, bytes)?;
     }

@@ -30,6 +30,7 @@ mod key_exchange;
 mod login;
 mod message;
 mod ping_timer;
+mod pipeline;
 pub mod policy;
 mod progress;
 mod reply_kind;
@@ -49,6 +50,7 @@ pub use audit::{AuditPages, EncodedAuditPage};
 pub use config::{ClientConfig, TOKEN_VARIABLE};
 pub use error::Error;
 pub use message::{FileVersion, Message, MessageFile};
+pub use pipeline::{BatchPipeline, GroupResults};
 pub use retry::{Attempt, AttemptOutcome};
 pub use signing::{BatchRequest, Signature, UnverifiedReply};
 pub use tls::create_tls_config;
@@ -105,6 +107,12 @@ impl Client {
     /// key's profile takes bare LMS. This replaces the cluster's check of a pinned public key.
     pub fn with_hss_key_check(&self) -> Self {
         Self { expects_hss_key: true, ..self.clone() }
+    }
+
+    /// Like [`pin_public_key`](Self::pin_public_key), but only for the returned client and its clones.
+    pub fn with_public_key(&self, key: &str, public_key: bytes::Bytes) -> Self {
+        let public_keys = Arc::new(Mutex::new([(key.into(), public_key)].into()));
+        Self { public_keys, ..self.clone() }
     }
 
     /// Returns a client whose calls stop retrying after `timeout`.

@@ -62,7 +62,7 @@ pub struct SearchArgs {
     /// A signature; with --file, it is verified too
     #[arg(long, value_name = "FILE", conflicts_with = "leaf")]
     signature: Option<PathBuf>,
-    /// SHA-256 of the signed file; or its SHA-384, if it was signed with --prehash sha384
+    /// SHA-256 of the signed file; or its SHA-384 or SHA-512, if it was signed with that --prehash
     #[arg(long, value_name = "HEX", value_parser = parse_file_digest)]
     digest: Option<Bytes>,
     #[arg(long)]
@@ -148,7 +148,7 @@ async fn search_log(
     }
     if record_count == 0 && is_sha256_only {
         eprintln!(
-            "a SHA-256 cannot find a file that was signed with --prehash sha384: pass --file"
+            "a SHA-256 cannot find a file that was signed with --prehash sha384 or sha512: pass --file"
         );
     }
     Ok(ExitCode::SUCCESS)
@@ -297,9 +297,11 @@ fn format_record(record: &AuditRecord) -> String {
 
 fn parse_file_digest(text: &str) -> Result<Bytes, String> {
     let text = text.trim().to_ascii_lowercase();
-    let digest = hex::decode(text.trim_start_matches("sha256:").trim_start_matches("sha384:")).ok();
-    let digest = digest.filter(|digest| matches!(digest.len(), 32 | 48));
-    digest.map(Bytes::from).ok_or_else(|| "expected 64 or 96 hexadecimal digits".into())
+    let digest =
+        ["sha256:", "sha384:", "sha512:"].iter().find_map(|prefix| text.strip_prefix(prefix));
+    let digest = hex::decode(digest.unwrap_or(&text)).ok();
+    let digest = digest.filter(|digest| matches!(digest.len(), 32 | 48 | 64));
+    digest.map(Bytes::from).ok_or_else(|| "expected 64, 96 or 128 hexadecimal digits".into())
 }
 
 fn parse_hash(text: &str) -> Result<[u8; 32], String> {

@@ -8,13 +8,13 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use indicatif::{HumanCount, ProgressBar};
 use leafsign_client::Client;
-use leafsign_formats::{FormatError, PublicKeyFormat, encode_public_key, format_c_array};
 use leafsign_lms::{HashFamily, KeyParams};
 use leafsign_protocol::DeviceProfile;
 use leafsign_protocol::admin::{KeyState, KeyStatus, KeyUpdate};
 use leafsign_protocol::http::CreateKeyBody;
 use serde_json::json;
 
+use crate::formats::PublicKeyFormatOption;
 use crate::output::{
     format_table, format_table_with_header, is_standard_output, print_bytes, print_result,
     reserve_standard_output,
@@ -93,28 +93,10 @@ pub struct PublicArgs {
     name: String,
     /// [default: raw, or the profile's format; pem on a terminal]
     #[arg(long, ignore_case = true)]
-    format: Option<OutputFormat>,
+    format: Option<PublicKeyFormatOption>,
     /// Standard output (-) by default
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum OutputFormat {
-    /// HSS public key of RFC 8554
-    #[value(alias = "hss")]
-    Raw,
-    /// Bare LMS public key, for keys with one level
-    Lms,
-    /// SubjectPublicKeyInfo of RFC 9708
-    Der,
-    /// The same in PEM
-    Pem,
-    /// The raw key as a C array
-    #[value(alias = "c-array")]
-    C,
-    /// The bare LMS key as a C array
-    CLms,
 }
 
 pub async fn run(
@@ -177,10 +159,10 @@ async fn write_public_key(
         && !options.json
         && std::io::IsTerminal::is_terminal(&std::io::stdout());
     let key = client.get_key(&args.name).await?;
-    let format = args.format.unwrap_or(match key.profile {
-        _ if is_terminal => OutputFormat::Pem,
-        Some(profile) if profile.is_bare_lms() => OutputFormat::Lms,
-        _ => OutputFormat::Raw,
+    let format = args.format.unwrap_or(if is_terminal {
+        PublicKeyFormatOption::Pem
+    } else {
+        key.profile.into()
     });
     let bytes = format.encode_public_key(&args.name, &hex::decode(key.public_key)?)?;
     match &args.output {
@@ -193,23 +175,6 @@ async fn write_public_key(
         &json!({ "name": args.name, "public_key_base64": BASE64.encode(&bytes) }),
         |_| String::new(),
     )
-}
-
-impl OutputFormat {
-    fn encode_public_key(self, key: &str, public_key: &[u8]) -> Result<Vec<u8>, FormatError> {
-        let format = match self {
-            Self::Raw | Self::C => PublicKeyFormat::Raw,
-            Self::Lms | Self::CLms => PublicKeyFormat::Lms,
-            Self::Der => PublicKeyFormat::Der,
-            Self::Pem => PublicKeyFormat::Pem,
-        };
-        let bytes = encode_public_key(public_key, format)?;
-        Ok(if matches!(self, Self::C | Self::CLms) {
-            format_c_array(&format!("leafsign_{key}_public_key"), &bytes).into()
-        } else {
-            bytes
-        })
-    }
 }
 
 fn format_keys(keys: &[KeyStatus]) -> String {

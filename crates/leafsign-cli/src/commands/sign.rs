@@ -8,21 +8,21 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use indicatif::HumanCount;
 use leafsign_client::Client;
-use leafsign_formats::{PublicKeyFormat, encode_public_key};
-use leafsign_lms::HssPublicKey;
 use leafsign_protocol::limits::{ATTEMPT_TIMEOUT, MAX_ANNOTATION_VALUE_LEN};
 use leafsign_protocol::request_id::check_id_text;
 use leafsign_protocol::{Attributes, DeviceProfile, ErrorCode};
 use serde_json::json;
 
 use crate::connection::run_with_client;
-use crate::formats::{Prehash, SignatureFormat, is_stream, list_signed_files, read_public_key};
+use crate::formats::{
+    PrehashOption, SignatureFormat, is_stream, list_signed_files, read_public_key,
+};
 use crate::input::is_standard_input;
 use crate::input::parse_pair;
 use crate::output::{is_standard_output, print_result, reserve_standard_output};
 use crate::output_file::check_outputs;
 use crate::platform::is_mount_point;
-use crate::profiles::{can_have_sign_defaults, get_sign_defaults};
+use crate::profiles::{SignSettings, resolve_key};
 use crate::sign_jobs::{FileJob, FileResult, MAX_GROUP_BYTE_COUNT, SignOptions, sign_files};
 use crate::{GlobalOptions, UsageError};
 
@@ -59,13 +59,6 @@ pub struct Args {
     /// removes one
     #[arg(long = "annotation", value_name = "NAME=VALUE", value_parser = parse_pair)]
     annotations: Vec<(String, String)>,
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum PrehashOption {
-    None,
-    Sha256,
-    Sha384,
 }
 
 pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
@@ -223,17 +216,13 @@ async fn sign_without_profile(
 /// Pins the public key. Asks for the key's status only if the options and `--public-key` leave a
 /// default open.
 async fn resolve_profile(client: &Client, args: &Args) -> anyhow::Result<Option<DeviceProfile>> {
-    let mut public_key = args.public_key.as_deref().map(read_public_key).transpose()?;
-    let mut needs_profile = args.prehash.is_none() || args.format.is_none();
-    if let Some(public_key) = &public_key {
-        needs_profile &= can_have_sign_defaults(&HssPublicKey::parse(public_key)?);
-    }
-    let mut profile = None;
-    if needs_profile {
-        let status = client.get_key(&args.key).await?;
-        profile = status.profile;
-        public_key.get_or_insert(hex::decode(status.public_key)?);
-    }
+    let pinned_key = args.public_key.as_deref().map(read_public_key).transpose()?;
+    let (public_key, profile) = if args.prehash.is_none() || args.format.is_none() {
+        let (public_key, profile) = resolve_key(client, &args.key, pinned_key).await?;
+        (Some(public_key), profile)
+    } else {
+        (pinned_key.map(Into::into), None)
+    };
     if let Some(public_key) = public_key {
         client.pin_public_key(&args.key, public_key);
     }
@@ -241,17 +230,10 @@ async fn resolve_profile(client: &Client, args: &Args) -> anyhow::Result<Option<
 }
 
 fn create_sign_options(args: &Args, profile: Option<DeviceProfile>) -> SignOptions {
-    let (default_prehash, default_format) = get_sign_defaults(profile);
     SignOptions {
         key: args.key.clone(),
         request_id: args.request_id.clone(),
-        prehash: args.prehash.map_or(default_prehash, |option| match option {
-            PrehashOption::None => None,
-            PrehashOption::Sha256 => Some(Prehash::Sha256),
-            PrehashOption::Sha384 => Some(Prehash::Sha384),
-        }),
-        is_prehash_implied: args.prehash.is_none() && default_prehash.is_some(),
-        format: args.format.unwrap_or(default_format),
+        settings: SignSettings::new(args.prehash, args.format, profile),
         public_key_path: args.public_key.clone(),
     }
 }
@@ -263,10 +245,10 @@ async fn check_sign_options(
     options: &SignOptions,
 ) -> anyhow::Result<()> {
     for job in jobs {
-        job.len.map_or(Ok(()), |len| options.check_input_len(&job.input, len))?;
+        job.len.map_or(Ok(()), |len| options.settings.check_input_len(job.input.display(), len))?;
     }
-    if options.format == SignatureFormat::Lms {
-        encode_public_key(&client.get_public_key(&options.key).await?, PublicKeyFormat::Lms)?;
+    if options.settings.format == SignatureFormat::Lms {
+        options.settings.check_public_key(&client.get_public_key(&options.key).await?)?;
     }
     Ok(())
 }

@@ -6,10 +6,10 @@ use std::process::ExitCode;
 use anyhow::anyhow;
 use leafsign_client::{Message, MessageFile};
 use leafsign_lms::{
-    HssPublicKey, HssSignature, MessageDigest, MessageHasher, VerifyError, VerifyJob,
+    HssPublicKey, HssSignature, KeyParams, MessageDigest, MessageHasher, VerifyError, VerifyJob,
     verify_hss_batch,
 };
-use leafsign_protocol::KeyLeafIndex;
+use leafsign_protocol::{KeyLeafIndex, Sectors};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -39,6 +39,9 @@ pub struct Args {
     /// The signatures' format; by default their length decides
     #[arg(long, ignore_case = true)]
     format: Option<SignatureFormat>,
+    /// The `--recovery-leaves` that the key was created with, for the reported generation
+    #[arg(long, value_name = "N")]
+    recovery_leaves: Option<u64>,
     /// The signed files; - is standard input
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
@@ -67,6 +70,9 @@ struct Verdict {
     valid: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     leaf_index: Option<KeyLeafIndex>,
+    /// Counted from the generation that created the key.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    generation: Option<u8>,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
 }
@@ -75,6 +81,7 @@ struct Verdict {
 struct HashedFile {
     signature: Vec<u8>,
     leaf_index: Option<KeyLeafIndex>,
+    generation: Option<u8>,
     digest: MessageDigest,
     /// The other values of `--prehash` are tried on this, if the signature is invalid. `None` for a
     /// file that can be opened again, so that a batch holds no descriptors, and for a long stream.
@@ -126,9 +133,10 @@ impl Verifier<'_> {
         let default_path = path.with_added_extension("sig");
         let signature = read_signature(self.args.signature.as_ref().unwrap_or(&default_path))?;
         let signature = convert_signature_to_hss(signature, self.args.format, &self.parsed_key)?;
-        let leaf_index = HssSignature::parse(&self.parsed_key, &signature)
-            .map_err(|error| anyhow!("invalid signature: {error}"))?
-            .compute_key_leaf_index();
+        let parsed_signature = HssSignature::parse(&self.parsed_key, &signature)
+            .map_err(|error| anyhow!("invalid signature: {error}"))?;
+        let leaf_index = parsed_signature.compute_key_leaf_index();
+        let generation = find_generation(&parsed_signature, self.args.recovery_leaves)?;
         let mut hasher = MessageHasher::for_hss_signature(self.public_key, &signature)?;
         let mut prehasher = self.args.prehash.map(Prehash::create_hasher);
         let mut consume = |chunk: &[u8]| match &mut prehasher {
@@ -150,7 +158,7 @@ impl Verifier<'_> {
             hasher.update(&finish_digest(prehasher));
         }
         let stream_copy = stream_copy.map(Message::from);
-        Ok(HashedFile { signature, leaf_index, digest: hasher.finish(), stream_copy })
+        Ok(HashedFile { signature, leaf_index, generation, digest: hasher.finish(), stream_copy })
     }
 
     fn verify_batch(
@@ -168,11 +176,12 @@ impl Verifier<'_> {
             let result = file.map_err(|error| format!("{error:#}")).and_then(|file| {
                 let outcome = outcomes.next().expect("each hashed file has a job");
                 outcome
-                    .map(|()| file.leaf_index)
+                    .map(|()| (file.leaf_index, file.generation))
                     .map_err(|error| self.explain_error(path, file, error))
             });
-            let (leaf_index, error) = (result.clone().ok().flatten(), result.err());
-            let verdict = Verdict { valid: error.is_none(), leaf_index, error };
+            let ((leaf_index, generation), error) =
+                (result.clone().unwrap_or_default(), result.err());
+            let verdict = Verdict { valid: error.is_none(), leaf_index, generation, error };
             FileReport { file: path.to_string_lossy().into_owned(), verdict }
         };
         paths.iter().zip(files).map(create_report).collect()
@@ -192,13 +201,33 @@ impl Verifier<'_> {
             .filter(|&form| form != self.args.prehash)
             .find_any(is_valid)
         {
-            Some(None) => "; it signs the file's own bytes, so remove --prehash",
-            Some(Some(Prehash::Sha256)) => "; it signs the file's digest, so pass --prehash sha256",
-            Some(Some(Prehash::Sha384)) => "; it signs the file's digest, so pass --prehash sha384",
-            None => "",
+            Some(None) => "; it signs the file's own bytes, so remove --prehash".into(),
+            Some(Some(prehash)) => {
+                format!("; it signs the file's digest, so pass --prehash {}", prehash.as_str())
+            }
+            None => String::new(),
         };
         format!("invalid signature: {error}{advice}")
     }
+}
+
+/// Returns `None` for a key whose shape no cluster has.
+fn find_generation(
+    signature: &HssSignature<'_>,
+    recovery_leaves: Option<u64>,
+) -> anyhow::Result<Option<u8>> {
+    let params = match signature.levels() {
+        [top] => KeyParams::new(top.public_key.params(), None).ok(),
+        [top, lower] => {
+            KeyParams::new(top.public_key.params(), Some(lower.public_key.params())).ok()
+        }
+        _ => None,
+    };
+    let Some((params, leaf_index)) = params.zip(signature.compute_key_leaf_index()) else {
+        return Ok(None);
+    };
+    let sectors = Sectors::for_new_key(params, 0, recovery_leaves).map_err(anyhow::Error::msg)?;
+    Ok(sectors.find_generation(params, leaf_index))
 }
 
 fn report_results(
@@ -217,6 +246,8 @@ fn report_results(
             // An error from opening the file names it already.
             eprintln!("error: {file}: {}", error.trim_start_matches(&format!("{file}: ")));
             failure_count += 1;
+        } else if let Some(generation @ 1..) = verdict.generation {
+            text += &format!("{file}: valid signature, generation {generation}\n");
         } else {
             text += &format!("{file}: valid signature\n");
         }
@@ -229,7 +260,7 @@ fn report_results(
                     format!("{failure_count} of {} files have no valid signature", results.len())
                 })
                 .inspect(|error| eprintln!("error: {error}"));
-            Verdict { valid: error.is_none(), leaf_index: None, error }
+            Verdict { valid: error.is_none(), leaf_index: None, generation: None, error }
         }
     };
     let code = (!verdict.valid).then_some(());

@@ -324,3 +324,35 @@ fn audit_search_ends_its_json_document_after_a_failed_page() {
     assert_eq!(document["records"].as_array().unwrap().len(), 1);
     assert_eq!(document["code"], "unavailable");
 }
+
+#[test]
+fn sha512_prehash_signs_verifies_and_is_found_in_the_audit_log() {
+    let fixture = Fixture::start("h5w4");
+    fixture.run_shell(
+        "echo a > a; leafsign key public key --output key.pub; leafsign sign --key key --prehash sha512 a
+        openssl dgst -sha512 -binary a | leafsign verify --public-key key.pub --signature a.sig -
+        leafsign verify --public-key key.pub --prehash sha512 a",
+    );
+    fixture.assert_failure("leafsign verify --public-key key.pub a", 1, "pass --prehash sha512");
+    for filter in ["--file a", "--file a --signature a.sig", "--digest $(sha512sum a | cut -c-128)"]
+    {
+        let records = &fixture.run_json(&format!("audit search {filter}"))["records"];
+        assert_eq!(records.as_array().unwrap().len(), 1, "{filter}");
+    }
+}
+
+#[test]
+fn verify_reports_the_generation_of_the_leaf() {
+    let fixture = Fixture::start("h5w4");
+    fixture.run_shell(
+        "leafsign key public key --output key.pub
+        for index in $(seq 0 12); do echo $index > $index; leafsign sign --key key $index; done",
+    );
+    // With these 24 of 32 leaves, the generations start at the leaves 0, 8 and 20.
+    let verify = "verify --public-key key.pub";
+    assert_eq!(fixture.run_json(&format!("{verify} 12"))["generation"], 0);
+    assert_eq!(
+        fixture.run_shell(&format!("leafsign {verify} --recovery-leaves 24 7 8")),
+        "7: valid signature\n8: valid signature, generation 1\n"
+    );
+}

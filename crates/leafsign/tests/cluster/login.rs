@@ -15,7 +15,7 @@ use crate::signing_fixture::{Fixture, create_builder};
 const LEAFSIGN: &str = "leafsign --config job.toml";
 
 /// It draws a new RSA key at each start.
-struct Provider {
+pub struct Provider {
     issuer: String,
     process: Process,
     ports: PortBlock,
@@ -43,7 +43,7 @@ impl Provider {
     }
 
     /// Runs the authorization code flow, in which the client's ID is the audience.
-    fn issue_token(
+    pub fn issue_token(
         &self,
         fixture: &Fixture,
         audience: &str,
@@ -64,7 +64,7 @@ impl Provider {
 }
 
 /// The rule `release` maps the tags of `acme/boot` to the team `boot`.
-fn start_cluster_and_provider() -> (Fixture, Provider) {
+pub fn start_cluster_and_provider() -> (Fixture, Provider) {
     let fixture = Fixture::start("h5w4");
     let (provider, config) = (Provider::new(&fixture), fixture.load_config());
     let fields =

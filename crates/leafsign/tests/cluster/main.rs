@@ -31,6 +31,7 @@ mod operations_dev;
 mod operations_files;
 mod output_streams;
 mod postgres;
+mod python_package;
 mod recovery;
 mod recovery_evidence;
 mod recovery_fixture;

@@ -1,0 +1,73 @@
+"""Builds AHAB boot images with SPSDK's own commands."""
+
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+from conftest import count_spent_leaves, create_key, run_json
+
+KEY_OPTIONS = ("--params", "h5w8")
+
+
+def run_nxpimage(directory: Path, arguments: str) -> subprocess.CompletedProcess[str]:
+    command = ["nxpimage", "ahab", *arguments.split()]
+    return subprocess.run(command, cwd=directory, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
+
+
+def create_srk_table(directory: Path, key: str, hash_algorithm: str) -> dict[str, object]:
+    run_json("key", "public", key, "--format", "lms", "--output", str(directory / "srk.pub"))
+    return {"hash_algorithm": hash_algorithm, "srk_array": ["srk.pub"] * 4}
+
+
+def export_image(directory: Path, fields: dict[str, object]) -> subprocess.CompletedProcess[str]:
+    (directory / "firmware.bin").write_bytes(b"firmware" * 512)
+    image = {"image_path": "firmware.bin", "load_address": 0x1FFC0000, "entry_point": 0x1FFC0000}
+    image |= {"image_type": "executable", "core_id": "cortex-m85", "hash_type": "sha256"}
+    container = {"srk_set": "oem", "used_srk_id": 0, "images": [image], **fields}
+    config = {"family": "mimxrt2662", "output": "image.bin", "containers": [{"container": container}]}
+    (directory / "ahab.json").write_text(json.dumps(config))
+    return run_nxpimage(directory, "export --config ahab.json")
+
+
+def is_accepted(directory: Path) -> bool:
+    return run_nxpimage(directory, "verify --family mimxrt2662 --binary image.bin").returncode == 0
+
+
+@pytest.mark.parametrize("hash_algorithm", ["default", "sha512", "sha3_256"])
+def test_spsdk_verifies_an_image_that_leafsign_has_signed(tmp_path: Path, hash_algorithm: str) -> None:
+    key = create_key(*KEY_OPTIONS)
+    fields = {"signer": f"type=leafsign;key={key}", "srk_table": create_srk_table(tmp_path, key, hash_algorithm)}
+    result = export_image(tmp_path, fields)
+    assert result.returncode == 0, result.stdout
+    assert is_accepted(tmp_path)
+    image = bytearray((tmp_path / "image.bin").read_bytes())
+
+    assert export_image(tmp_path, fields).returncode == 0
+    assert (tmp_path / "image.bin").read_bytes() == image
+    assert count_spent_leaves(key) == 1
+
+    # The signature starts with leaf 0 and the type code of w8.
+    image[image.index(bytes.fromhex("0000000000000004"), image.index((tmp_path / "srk.pub").read_bytes())) + 100] ^= 1
+    (tmp_path / "image.bin").write_bytes(image)
+    assert not is_accepted(tmp_path)
+
+
+def test_spsdk_verifies_ecdsa_beside_lms(tmp_path: Path) -> None:
+    key = create_key(*KEY_OPTIONS)
+    script = "openssl ecparam -name secp384r1 -genkey -noout -out ecdsa.pem; openssl ec -in ecdsa.pem -pubout -out ecdsa.pub"
+    subprocess.run(script, shell=True, cwd=tmp_path, check=True)
+    srk_table = {"srk_array": ["ecdsa.pub"] * 4, "srk_table_#2": create_srk_table(tmp_path, key, "default")}
+    result = export_image(tmp_path, {"signer": "ecdsa.pem", "signer_#2": f"type=leafsign;key={key}", "srk_table": srk_table})
+    assert result.returncode == 0, result.stdout
+    assert is_accepted(tmp_path)
+    assert count_spent_leaves(key) == 1
+
+
+def test_key_that_the_image_lacks_spends_no_leaf(tmp_path: Path) -> None:
+    key, other_key = create_key(*KEY_OPTIONS), create_key(*KEY_OPTIONS)
+    srk_table = create_srk_table(tmp_path, other_key, "default")
+    for name, text in [(key, "does not match"), ("absent", "absent"), (create_key("--params", "h5w8/h5w8"), "one level")]:
+        result = export_image(tmp_path, {"signer": f"type=leafsign;key={name}", "srk_table": srk_table})
+        assert result.returncode != 0 and text in result.stdout, result.stdout
+    assert count_spent_leaves(key) == 0

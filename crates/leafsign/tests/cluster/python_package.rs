@@ -1,0 +1,17 @@
+//! Runs the tests of the installed Python package against a cluster.
+
+use crate::login::start_cluster_and_provider;
+
+#[test]
+#[ignore = "needs LEAFSIGN_PACKAGE_ENVIRONMENT, which scripts/test creates"]
+fn python_package_passes_its_tests() {
+    let environment = std::env::var("LEAFSIGN_PACKAGE_ENVIRONMENT").unwrap();
+    let (fixture, provider) = start_cluster_and_provider();
+    let id_token = provider.issue_token(&fixture, "leafsign", "acme/boot", "refs/tags/v1");
+    fixture.write_file("id-token", id_token);
+    let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/python/tests");
+    // The copy is outside the checkout, so only the installed package can be imported.
+    fixture.run_shell(&format!(
+        "cp -r {tests:?} tests; . {environment:?}/bin/activate; pytest --quiet tests >&2"
+    ));
+}
