@@ -1,7 +1,6 @@
-# A release workflow for a runner that has `leafsign` and reaches the signers. The repository
+# A release workflow for a runner that reaches the signers. The repository
 # holds signing/client.toml (without a token), its ca_file, and the pinned public key.
 # The job logs in with its ID token, so an admin must create a login rule (docs/administration.md).
-# With a static token instead, set LEAFSIGN_TOKEN from a secret, and drop `id-token`.
 name: release
 on:
   push:
@@ -17,8 +16,11 @@ jobs:
       - uses: actions/checkout@v4
       - name: Build
         run: make dist
+      - uses: platform/leafsign/clients/github-action@v0.5.0
+        with:
+          config: signing/client.toml
       - name: Sign
-        run: leafsign --config signing/client.toml sign --key firmware --public-key signing/firmware.pem dist/*
+        run: leafsign sign --key firmware --public-key signing/firmware.pem dist/*
       - uses: actions/upload-artifact@v4
         with:
           name: signed-firmware

@@ -17,8 +17,8 @@ install_test_tools() {
     done
     [ -x .venv/bin/pip ] || python3 -m venv .venv
     .venv/bin/pip install --quiet --disable-pip-version-check --requirement scripts/requirements.txt
-    # An S3 server, a copier of live backups, wrong clocks, and the test runner.
-    install_conda_packages "$tools/conda" minio-server=2025.01.20 rsync libfaketime cargo-nextest
+    # An S3 server, a copier of live backups, wrong clocks, the test runner, and an ECDSA signer.
+    install_conda_packages "$tools/conda" minio-server=2025.01.20 rsync libfaketime cargo-nextest vault=2.0
     install_conda_packages "$database_tools/postgres" postgresql=18
     command -v pgbouncer >/dev/null || install_pgbouncer "$database_tools/pgbouncer"
 }

@@ -1,8 +1,8 @@
 """Client for the leafsign HSS/LMS signing service.
 
-    client = leafsign.Client.from_config("client.toml")
-    signature = client.sign("firmware", b"manifest")
-    leafsign.verify(client.get_public_key("firmware"), b"manifest", signature)
+client = leafsign.Client.from_config("client.toml")
+signature = client.sign("firmware", b"manifest")
+leafsign.verify(client.get_public_key("firmware"), b"manifest", signature)
 """
 
 from leafsign._native import VERSION as __version__

@@ -104,7 +104,13 @@ class Client:
         """Returns the signatures of `sign_stream` as a list."""
         return list(
             self.sign_stream(
-                key, messages, request_ids, public_key=public_key, prehash=prehash, format=format, annotations=annotations
+                key,
+                messages,
+                request_ids,
+                public_key=public_key,
+                prehash=prehash,
+                format=format,
+                annotations=annotations,
             )
         )
 
@@ -129,7 +135,11 @@ class Client:
                 raise TypeError(f"{name} is one {type(values).__name__} value, expected an iterable of them")
         if isinstance(messages, Sized) and isinstance(request_ids, Sized) and len(messages) != len(request_ids):
             raise ValueError(f"there are {len(request_ids)} request_ids for {len(messages)} messages")
-        pairs = ((message, None) for message in messages) if request_ids is None else zip(messages, request_ids, strict=True)
+        pairs = (
+            ((message, None) for message in messages)
+            if request_ids is None
+            else zip(messages, request_ids, strict=True)
+        )
         requests = ((_convert_bytes("a message", message), request_id) for message, request_id in pairs)
         arguments = _SignArguments(key, public_key, prehash, format, annotations)
         return _yield_signatures(self._native_client.start_stream(arguments, requests))
@@ -163,5 +173,8 @@ def verify(
     The key and the signature may have any encoding that `leafsign verify` reads.
     """
     _native.verify(
-        _encode_value("public_key", public_key), _convert_message(message), _encode_value("signature", signature), prehash
+        _encode_value("public_key", public_key),
+        _convert_message(message),
+        _encode_value("signature", signature),
+        prehash,
     )

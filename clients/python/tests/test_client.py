@@ -8,13 +8,13 @@ import signal
 import socket
 import subprocess
 import time
-import tomllib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyhsslms
 import pytest
+import tomllib
 from conftest import count_spent_leaves, create_key, run_json
 
 import leafsign
@@ -38,7 +38,9 @@ def write_config(directory: Path, endpoints: list[str], timeout_ms: int) -> Path
     endpoints = [admin["endpoints"][0] if endpoint == "SIGNER" else endpoint for endpoint in endpoints]
     path = directory / "client.toml"
     ca_file = admin_path.parent / admin["ca_file"]
-    path.write_text(f"endpoints = {endpoints}\nca_file = '{ca_file}'\ntoken = '{admin['token']}'\ntimeout_ms = {timeout_ms}")
+    path.write_text(
+        f"endpoints = {endpoints}\nca_file = '{ca_file}'\ntoken = '{admin['token']}'\ntimeout_ms = {timeout_ms}"
+    )
     return path
 
 
@@ -47,10 +49,12 @@ def test_retry_returns_the_same_verified_signature(client: Client, key: str) -> 
     assert is_valid_outside(client.get_public_key(key), b"manifest", signature)
     assert client.sign(key, memoryview(b"manifest"), request_id="build-1") == signature
     assert count_spent_leaves(key) == 1
-    assert run_json("audit", "search", "--key", key, "--leaf", "0")["records"][0]["annotations"] == {"stage": "größe"}
+    assert run_json("audit", "search", "--key", key, "--leaf", "0")["records"][0]["binding"]["annotations"] == {
+        "stage": "größe"
+    }
     with pytest.raises(leafsign.RefusedError) as refusal:
         client.sign(key, b"another", request_id="build-1")
-    assert refusal.value.code == "idempotency_key_reused"
+    assert refusal.value.code == "request_id_conflict"
 
 
 @pytest.mark.parametrize("options", [("--params", "h5w4"), ("--profile", "mbedtls"), ("--profile", "caliptra")])
@@ -97,8 +101,7 @@ def test_stream_yields_the_signatures_before_its_first_failure(client: Client, k
     client.sign(key, b"other", request_id="300")
     messages, signatures = [b"%d" % index for index in range(400)], []
     with pytest.raises(leafsign.RefusedError, match="message 300") as refusal:
-        for signature in client.sign_stream(key, messages, map(str, range(400))):
-            signatures.append(signature)
+        signatures.extend(client.sign_stream(key, messages, map(str, range(400))))
     assert (refusal.value.index, len(signatures)) == (300, 300)
     stream = client.sign_stream(key, [b"bytes", "text"])  # type: ignore[list-item]
     assert next(stream) == client.sign(key, b"bytes")
@@ -158,17 +161,23 @@ def test_threads_and_forked_children_share_a_client(client: Client, key: str) ->
 
 
 def test_logs_in_once_with_the_id_token_of_the_job(monkeypatch: pytest.MonkeyPatch) -> None:
-    client = Client.from_config("job.toml")
+    client, token_count = Client.from_config("job.toml"), len(run_json("token", "list", "boot")["tokens"])
     with pytest.raises(leafsign.LeafsignError, match="id-token: write"):
         client.sign("key", b"job")
     monkeypatch.setenv("LEAFSIGN_ID_TOKEN", Path("id-token").read_text())
     client.sign_batch("key", [b"job", b"other"])
     client.sign("key", b"job")
-    assert len(run_json("token", "list", "boot")["tokens"]) == 1
-    assert run_json("audit", "search", "--key", "key", "--leaf", "0")["records"][0]["team"] == "boot"
+    assert len(run_json("token", "list", "boot")["tokens"]) == token_count + 1
+    assert (
+        run_json("audit", "search", "--digest", hashlib.sha256(b"job").hexdigest())["records"][0]["binding"]["team"]
+        == "boot"
+    )
 
 
 def test_command_is_the_client_only_build() -> None:
-    assert subprocess.check_output(["leafsign", "--version"], text=True) == f"leafsign {leafsign.__version__} (client only)\n"
+    assert (
+        subprocess.check_output(["leafsign", "--version"], text=True)
+        == f"leafsign {leafsign.__version__} (client only)\n"
+    )
     assert subprocess.run(["leafsign", "ledger"], capture_output=True, check=False).returncode == 2
     assert "site-packages" in leafsign.__file__

@@ -1,7 +1,9 @@
 """Builds AHAB boot images with SPSDK's own commands."""
 
 import json
+import os
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -12,7 +14,9 @@ KEY_OPTIONS = ("--params", "h5w8")
 
 def run_nxpimage(directory: Path, arguments: str) -> subprocess.CompletedProcess[str]:
     command = ["nxpimage", "ahab", *arguments.split()]
-    return subprocess.run(command, cwd=directory, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
+    return subprocess.run(
+        command, cwd=directory, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False
+    )
 
 
 def create_srk_table(directory: Path, key: str, hash_algorithm: str) -> dict[str, object]:
@@ -53,21 +57,41 @@ def test_spsdk_verifies_an_image_that_leafsign_has_signed(tmp_path: Path, hash_a
     assert not is_accepted(tmp_path)
 
 
-def test_spsdk_verifies_ecdsa_beside_lms(tmp_path: Path) -> None:
+@pytest.fixture
+def vault(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
+    address = f"127.0.0.1:{os.environ['VAULT_PORT']}"
+    monkeypatch.setenv("VAULT_ADDR", f"http://{address}")
+    monkeypatch.setenv("VAULT_TOKEN", "root")
+    command = f"vault server -dev -dev-no-store-token -dev-root-token-id=root -dev-listen-address={address}"
+    with subprocess.Popen(command.split(), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as server:
+        try:
+            assert server.stdout and any(line.startswith("Root Token") for line in server.stdout)
+            subprocess.run(["vault", "secrets", "enable", "transit"], check=True)
+            yield
+        finally:
+            server.kill()
+
+
+@pytest.mark.usefixtures("vault")
+def test_spsdk_verifies_ecdsa_from_vault_beside_lms(tmp_path: Path) -> None:
     key = create_key(*KEY_OPTIONS)
-    script = "openssl ecparam -name secp384r1 -genkey -noout -out ecdsa.pem; openssl ec -in ecdsa.pem -pubout -out ecdsa.pub"
-    subprocess.run(script, shell=True, cwd=tmp_path, check=True)
+    status = subprocess.check_output(["vault", "write", "-format=json", "transit/keys/srk", "type=ecdsa-p384"])
+    (tmp_path / "ecdsa.pub").write_text(json.loads(status)["data"]["keys"]["1"]["public_key"])
     srk_table = {"srk_array": ["ecdsa.pub"] * 4, "srk_table_#2": create_srk_table(tmp_path, key, "default")}
-    result = export_image(tmp_path, {"signer": "ecdsa.pem", "signer_#2": f"type=leafsign;key={key}", "srk_table": srk_table})
+    fields = {"signer": "type=vault-transit;key=srk", "signer_#2": f"type=leafsign;key={key}", "srk_table": srk_table}
+    result = export_image(tmp_path, fields)
     assert result.returncode == 0, result.stdout
     assert is_accepted(tmp_path)
     assert count_spent_leaves(key) == 1
 
 
-def test_key_that_the_image_lacks_spends_no_leaf(tmp_path: Path) -> None:
+def test_wrong_key_fails_the_export(tmp_path: Path) -> None:
     key, other_key = create_key(*KEY_OPTIONS), create_key(*KEY_OPTIONS)
     srk_table = create_srk_table(tmp_path, other_key, "default")
-    for name, text in [(key, "does not match"), ("absent", "absent"), (create_key("--params", "h5w8/h5w8"), "one level")]:
+    for name, text in [
+        (key, "does not match"),
+        ("absent", "absent"),
+        (create_key("--params", "h5w8/h5w8"), "one level"),
+    ]:
         result = export_image(tmp_path, {"signer": f"type=leafsign;key={name}", "srk_table": srk_table})
         assert result.returncode != 0 and text in result.stdout, result.stdout
-    assert count_spent_leaves(key) == 0

@@ -1,17 +1,22 @@
 //! Runs the tests of the installed Python package against a cluster.
 
+use leafsign_testkit::cluster::PortBlock;
+
 use crate::login::start_cluster_and_provider;
 
 #[test]
-#[ignore = "needs LEAFSIGN_PACKAGE_ENVIRONMENT, which scripts/test creates"]
+#[ignore = "needs LEAFSIGN_PACKAGE_ENVIRONMENT, which scripts/test-python-package creates"]
 fn python_package_passes_its_tests() {
     let environment = std::env::var("LEAFSIGN_PACKAGE_ENVIRONMENT").unwrap();
     let (fixture, provider) = start_cluster_and_provider();
     let id_token = provider.issue_token(&fixture, "leafsign", "acme/boot", "refs/tags/v1");
     fixture.write_file("id-token", id_token);
-    let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/python/tests");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+    let vault_ports = PortBlock::reserve(2);
     // The copy is outside the checkout, so only the installed package can be imported.
     fixture.run_shell(&format!(
-        "cp -r {tests:?} tests; . {environment:?}/bin/activate; pytest --quiet tests >&2"
+        "cp -r {source:?}/clients/python/tests tests; . {environment:?}/bin/activate
+        LEAFSIGN_SOURCE={source:?} VAULT_PORT={} pytest --quiet tests >&2",
+        vault_ports.ports.start
     ));
 }
