@@ -400,3 +400,33 @@ fn reverted_signer_takes_no_old_reply_for_a_retry_with_a_revoked_token() {
         Ok(())
     });
 }
+
+#[test]
+fn applies_new_changes_and_no_copy_after_a_correction_of_all_clocks() {
+    let mut settings = create_two_signer_settings();
+    // A step of all clocks would otherwise look like a restart of everything.
+    settings.timing.max_pause_ms = 1_000_000;
+    assert_passes(&settings, |world| {
+        let nodes = world.list_nodes();
+        world.inject_fault(Fault::SetClocks { nodes, offset_ms: 300_000, duration_ms: 250_000 });
+        world.run_for(5000)?;
+        // These start times are not from the ledger, and use every residue of their minute.
+        let time_ms = world.list_statuses().next().unwrap().wall_time_ms / 32 * 32;
+        let create_refused_call = |started_at_ms| {
+            let identity = CallIdentity { started_at_ms, nonce: "early".into() };
+            Request::Attempt(create_quota_update("late", 1), identity)
+        };
+        let early_calls = Vec::from_iter((time_ms..time_ms + 32).map(create_refused_call));
+        for call in &early_calls {
+            assert_eq!(call_signer(world, 0, call.clone())?, Some(ErrorCode::NotFound));
+        }
+        apply_change(world, create_team_request("late"))?;
+        // The clocks are corrected after 250 s, and show the time of those calls again after 305 s.
+        for quota in 2..20 {
+            world.run_for(20_000)?;
+            apply_change(world, create_quota_update("late", quota))?;
+            assert_ne!(call_signer(world, 0, early_calls[0].clone())?, None);
+        }
+        Ok(())
+    });
+}

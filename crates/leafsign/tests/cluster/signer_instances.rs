@@ -13,7 +13,8 @@ use crate::signing_fixture::{Fixture, create_builder};
 
 #[test]
 fn status_lists_each_signer_that_shares_a_certificate() {
-    let mut fixture = Fixture::start_with(create_builder().signer_count(1), "h10w4");
+    let builder = create_builder().signer_count(1).signer_toml("min_lease_len = 8");
+    let mut fixture = Fixture::start_with(builder, "h15w2");
     for (name, listen_ip) in [("signer-a", "127.0.0.1"), ("signer-b", "0.0.0.0")] {
         let cluster = &mut fixture.cluster;
         let copy = cluster.create_node(name);
@@ -37,7 +38,7 @@ fn status_lists_each_signer_that_shares_a_certificate() {
     for signer in &cluster.signers {
         let row = rows.iter().find(|row| row["address"] == signer.address.to_string()).unwrap();
         assert!(row["name"] == "signer-0" && row["has_session"] == true, "{row}");
-        assert!(row["leased"].as_u64() > Some(0), "{row}");
+        assert!(row["leased"].as_u64() > Some(0), "{text}");
         assert!(text.contains(&format!("at {}", signer.address)), "{text}");
     }
 
@@ -104,7 +105,7 @@ fn assert_invented_mark_stops_only_its_signer(fixture: &Fixture) {
     });
     let error = fixture.sign_on(1, "refused").unwrap_err().to_string();
     assert!(error.contains("lacks this signer's unauthenticated mark"), "{error}");
-    fixture.sign_on(0, "other signer").unwrap();
+    fixture.sign_on(0, "other-signer").unwrap();
     assert!(!fixture.get_status().reuse_suspected);
 
     // The remedy of docs/recovery.md.
@@ -130,7 +131,7 @@ fn missing_mark_of_a_signer_of_the_previous_release_is_reported() {
     fixture.cluster.upgrade_replicas(env!("CARGO_BIN_EXE_leafsign").as_ref());
     wait_for_version_5(&fixture.cluster);
     // The signers still run the previous release, and decode each reply with a key's status.
-    fixture.sign_on(1, "old signer").unwrap();
+    fixture.sign_on(1, "old-signer").unwrap();
     fixture.run_shell("leafsign key update key --held-leaves 1; leafsign key list");
     let (cluster, previous_binary) = (&mut fixture.cluster, get_previous_binary());
     let old = cluster.signers.remove(1);
