@@ -29,16 +29,18 @@ fn status_lists_each_signer_that_shares_a_certificate() {
     }
     let cluster = &fixture.cluster;
     cluster.wait_for_signers(&Vec::from_iter(&cluster.signers));
-    for index in 0..3 {
-        fixture.sign_on(index, &index.to_string()).unwrap();
-    }
     let list_rows = || cluster.get_cluster_status()["signers"].as_array().unwrap().clone();
+    // A lease that reaches the key's ceiling is refilled only by a later request.
+    let mut request_ids = (0..).map(|number: u32| number.to_string());
+    wait_until("each row has leaves of its own", || {
+        (0..3).for_each(|index| _ = fixture.sign_on(index, &request_ids.next().unwrap()).unwrap());
+        list_rows().iter().all(|row| row["leased"].as_u64() > Some(0)).then_some(())
+    });
     let (rows, text) = (list_rows(), cluster.run_command(["cluster", "status"]));
     assert!(text.starts_with("ready") && rows.len() == 3, "{text}");
     for signer in &cluster.signers {
         let row = rows.iter().find(|row| row["address"] == signer.address.to_string()).unwrap();
         assert!(row["name"] == "signer-0" && row["has_session"] == true, "{row}");
-        assert!(row["leased"].as_u64() > Some(0), "{text}");
         assert!(text.contains(&format!("at {}", signer.address)), "{text}");
     }
 
