@@ -5,7 +5,7 @@ use std::time::Duration;
 use leafsign_protocol::{ReplicaId, Slot};
 
 use super::Replica;
-use super::messages::{HeadAccess, IncarnationReport, PeerStatus};
+use super::messages::{IncarnationReport, PeerStatus};
 use super::recovery::{GroupView, HeadsAssessment, NodeReport};
 use super::seal_cause::SealCause;
 use super::single_rollback::{can_one_store_explain_commit, is_one_store_behind};
@@ -154,35 +154,6 @@ impl Replica {
             restarted_slot: self.config.list_slots().find(is_unconfirmed)?,
             absent_slot: self.config.list_slots().find(|slot| find_own_vote(slot).is_none())?,
         })
-    }
-
-    /// Returns what the advice for [`SealCause::Unconfirmed`] adds about the head of `absent_slot`.
-    pub(super) fn describe_absent_head(&self, absent_slot: Slot) -> String {
-        let url = self.stores.get_placed_head_address(absent_slot).url;
-        let own = self.get_peer_status();
-        let mut statuses = self.peers.list_statuses(self.now.monotonic).chain([&own]);
-        let status = statuses.find(|status| status.disk.id.slot == absent_slot);
-        let is_lost = match status.and_then(|status| status.head.0).map(|head| head.access) {
-            Some(HeadAccess::Missing) => true,
-            Some(HeadAccess::Owned(Head { mark: Some(mark), .. }))
-                if status.is_some_and(|status| status.disk.last < Some(mark.position)) =>
-            {
-                return format!(
-                    "{absent_slot} runs, but has lost an entry that its head in {url} names. Unless a \
-                     missing replica has that entry, only `recover` ends the wait."
-                );
-            }
-            Some(HeadAccess::Owned(head)) => {
-                !self.raft.get_log().get_members().is_promoted(head.id)
-            }
-            _ => false,
-        };
-        match is_lost {
-            true => format!(
-                "The head of {absent_slot} in {url} was lost, so only `recover` ends the wait."
-            ),
-            false => format!("The head of {absent_slot} is in {url}."),
-        }
     }
 
     /// Returns how this log would count a vote of the process that last reported for `slot`.

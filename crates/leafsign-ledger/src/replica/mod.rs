@@ -41,6 +41,7 @@ mod recovery_routing;
 mod request_routing;
 mod requests;
 mod revocation_routing;
+mod seal_advice;
 mod seal_cause;
 mod signer_evidence;
 mod signer_routing;
@@ -76,7 +77,7 @@ use self::operator::AwaitedEpoch;
 use self::peers::Peers;
 use self::placement::LeaderPlacement;
 use self::proposal_queue::ProposalQueue;
-use self::recovery::{CampaignGate, CatchUp, ColdStart, Diagnosis};
+use self::recovery::{CampaignGate, CatchUp, ClockGap, ColdStart, DiagnosisTracker};
 use self::requests::{ProposalTracker, ReplyQueue};
 use self::revocation_routing::LocalRevocations;
 use self::seal_cause::SealCause;
@@ -121,11 +122,9 @@ pub struct Replica {
     gate: CampaignGate,
     confirmations: Confirmations,
     /// `None` unless a majority answers and no group commits.
-    diagnosis: Option<Diagnosis>,
+    diagnosis: DiagnosisTracker,
     /// The other slots' heads as the last diagnosis read them, also those of absent replicas.
     stored_peer_heads: Vec<Head>,
-    /// The counter of the first status report since the diagnosis has been a seal.
-    diagnosis_counter: u64,
     /// The diagnosis, once it is final and this replica has the highest log.
     seal_cause: Option<SealCause>,
     /// Whether the replica with the highest log has a `seal_cause`, so that no campaign can win.
@@ -210,9 +209,8 @@ impl Replica {
             committed_at: None,
             gate: CampaignGate::default(),
             confirmations: Confirmations::default(),
-            diagnosis: None,
+            diagnosis: DiagnosisTracker::default(),
             stored_peer_heads: Vec::new(),
-            diagnosis_counter: 0,
             seal_cause: None,
             is_sealed: false,
             eligibility: QuorumEligibility::new(metadata),
@@ -394,7 +392,7 @@ impl Replica {
         let gap_ms = now.wall_time_ms.abs_diff(earlier.wall_time_ms).max(monotonic_gap_ms);
         if gap_ms > self.config.timing.max_pause_ms {
             tracing::warn!(gap_ms, "the clocks show a gap, so the replica reads its head again");
-            self.gate = CampaignGate::default();
+            self.gate = CampaignGate::from_clock_gap(ClockGap::measure(earlier, now));
             (self.timers, self.committed_at) = (Timers::default(), None);
             self.stores.invalidate_cached_head();
             self.stores.get_objects().discard_pending_samples();

@@ -285,7 +285,10 @@ impl Replica {
             }
             OperatorRequest::MoveStores { urls, options: Appended(options) } => {
                 StoreLayout::check_stores(&urls, &options.head_stores, self.config.replica_count)?;
-                Some(StoreLayout::new(&urls, &options.head_stores, self.config.replica_count))
+                let layout =
+                    StoreLayout::new(&urls, &options.head_stores, self.config.replica_count);
+                layout.check_head_placement()?;
+                Some(layout)
             }
             _ => None,
         };

@@ -24,7 +24,8 @@ impl Replica {
     pub(super) fn check_group(&mut self) {
         if self.is_committing() || !self.is_replicating() {
             self.gate.update_from_uptime();
-            (self.diagnosis, self.seal_cause, self.is_sealed) = (None, None, false);
+            self.diagnosis = Default::default();
+            (self.seal_cause, self.is_sealed) = (None, false);
             return self.set_group_lost(false);
         }
         let Some(nodes) = self.create_node_report() else { return };
@@ -64,17 +65,14 @@ impl Replica {
         });
         self.confirmations.needs_operator = unconfirmed.is_some();
         self.resign_if_blocked();
-        if !matches!(std::mem::replace(&mut self.diagnosis, diagnosis), Some(Diagnosis::Sealed(_)))
-        {
-            self.diagnosis_counter = self.peers.get_next_counter();
-        }
+        self.diagnosis.record_diagnosis(diagnosis, self.peers.get_next_counter());
         self.set_group_lost(is_lost);
         if let Phase::Recovering(cold_start) = &mut self.phase {
             cold_start.watch_stores(now, self.stores.get_objects());
         }
         let seal_cause = self.find_final_cause();
         if let Some(cause) = seal_cause.filter(|_| seal_cause != self.seal_cause) {
-            tracing::warn!("the ledger is sealed: {cause}");
+            tracing::warn!("the ledger is sealed: {}", self.describe_seal_cause(cause));
         }
         self.seal_cause = seal_cause;
         self.is_sealed = self.find_seal_cause().is_some();
@@ -94,14 +92,13 @@ impl Replica {
         cold_start.find_loss_in_later_stores(self.raft.get_log(), origin, placement)
     }
 
-    /// A peer's status can be older than a commit or a vote that this replica knows of, so a seal
-    /// rests only on statuses that were sent after it was first diagnosed.
+    /// Returns the diagnosed seal once every peer has confirmed it, and nothing else can end it.
     fn find_final_cause(&self) -> Option<SealCause> {
-        let Some(Diagnosis::Sealed(cause)) = self.diagnosis else { return None };
+        let (cause, first_counter) = self.diagnosis.find_seal()?;
         let mut peers = self.peers.list_answering(self.now.monotonic);
         let may_change = peers.any(|peer| {
             peer.is_delayed
-                || !peer.has_echoed(self.diagnosis_counter)
+                || !peer.has_echoed(first_counter)
                 || peer.get_status().head.0.is_some_and(|head| head.is_electable)
         });
         // A replica or a store that is absent for less time ends the wait without an operator.
@@ -131,7 +128,7 @@ impl Replica {
 
     /// Returns why the ledger is sealed, as the replica with the highest log sees it.
     pub(super) fn find_seal_cause(&self) -> Option<SealCause> {
-        let coordinator = self.diagnosis.map(|_| self.choose_coordinator());
+        let coordinator = self.diagnosis.get_latest().map(|_| self.choose_coordinator());
         let mut statuses = self.peers.list_statuses(self.now.monotonic);
         let status = statuses.find(|status| Some(status.disk.id.slot) == coordinator);
         self.seal_cause.or(status.and_then(|status| status.seal_cause))
@@ -183,9 +180,7 @@ impl Replica {
             (Ok(()), Some(SealCause::UpgradePending)) => {
                 return self.request_recovery(caller, Recovery::Migration(migration), actions);
             }
-            (Ok(()), Some(cause)) => {
-                OperatorError::Refused(cause.describe_advice(&self.describe_missing_replicas()))
-            }
+            (Ok(()), Some(cause)) => OperatorError::Refused(self.describe_seal_cause(cause)),
             (Ok(()), None) => {
                 self.create_unavailable("is waiting for an election, a replica or a store")
             }
@@ -325,6 +320,12 @@ impl Replica {
             return Err(OperatorError::Refused(format!(
                 "{slot} already holds data; bootstrap needs empty replicas"
             )));
+        }
+        if is_bootstrap {
+            self.config
+                .get_store_layout()
+                .check_head_placement()
+                .map_err(OperatorError::Refused)?;
         }
         if self.is_committing() {
             return Err(OperatorError::Refused(

@@ -262,7 +262,7 @@ impl Replica {
                 set_number: self.stores.get_set_number(),
                 vote_floor: self.raft.get_vote_floor().map(|mark| mark.position),
                 can_write_records: self.stores.can_write_records(),
-                is_electable: self.diagnosis == Some(Diagnosis::Electable),
+                is_electable: self.diagnosis.get_latest() == Some(Diagnosis::Electable),
                 is_confirmed: self.gate.is_confirmed(),
             })),
         }
@@ -274,17 +274,6 @@ impl Replica {
             self.peers.list_answering(self.now.monotonic).any(|peer| peer.get_slot() == *slot)
         };
         self.config.list_peer_slots().filter(|slot| !is_answering(slot)).collect()
-    }
-
-    fn describe_seal_cause(&self, cause: SealCause) -> String {
-        match cause {
-            SealCause::Unconfirmed { absent_slot, .. } => format!(
-                "{cause} {}{}",
-                self.describe_absent_head(absent_slot),
-                self.describe_missing_replicas()
-            ),
-            _ => cause.describe_advice(&self.describe_missing_replicas()),
-        }
     }
 
     pub(super) fn describe_missing_replicas(&self) -> String {

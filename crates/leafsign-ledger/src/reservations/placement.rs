@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::objects::ObjectAddress;
 use super::record::{Record, RecordFormat};
 use super::store_id::{compute_store_id, compute_store_ids};
+use crate::quorum::is_majority;
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct StoreLayout {
@@ -119,6 +120,31 @@ impl StoreLayout {
             ));
         }
         Ok(())
+    }
+
+    /// Returns the problem and its remedy if one of several stores holds most heads. The rollback of
+    /// that one store with its replicas' disks would go unnoticed (H10).
+    pub fn describe_head_majority(&self) -> Option<String> {
+        let store_ids = Vec::from_iter(self.head_urls.iter().map(|url| compute_store_id(url)));
+        let count_heads = |id| store_ids.iter().filter(|other| **other == id).count();
+        let mut urls = self.head_urls.iter().filter(|_| self.record_urls.len() > 1);
+        let url =
+            urls.find(|url| is_majority(count_heads(compute_store_id(url)), store_ids.len()))?;
+        let remedy = match store_ids.len() {
+            1 => "Only more replicas avoid that",
+            _ => {
+                "Spread `head_stores` over the stores, so that none has more than half of the heads"
+            }
+        };
+        Some(format!(
+            "{url} holds most heads, so its failure stops signing, and its rollback can reuse leaves. {remedy}"
+        ))
+    }
+
+    /// Refuses the layout of a new cluster or a move for [`Self::describe_head_majority`]. A single
+    /// replica has no other choice.
+    pub fn check_head_placement(&self) -> Result<(), String> {
+        self.describe_head_majority().filter(|_| self.head_urls.len() > 1).map_or(Ok(()), Err)
     }
 
     /// Returns whether `record_urls` names the store of `url`, whatever the credentials.

@@ -36,6 +36,8 @@ pub enum StoreFault {
     LosesWriteResponses,
     /// Answers each request that has this method with this status and error code.
     Refuses(Method, StatusCode, &'static str),
+    /// Denies each write of the object `record`. Heads can still be written.
+    RefusesRecordWrites,
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -120,6 +122,11 @@ impl Shared {
             StoreFault::Refuses(method, status, code) => {
                 if request.method() == method {
                     return Ok(create_error_response(*status, code));
+                }
+            }
+            StoreFault::RefusesRecordWrites => {
+                if request.method() == Method::PUT && request.uri().path().ends_with("/record") {
+                    return Ok(create_error_response(StatusCode::FORBIDDEN, "AccessDenied"));
                 }
             }
             StoreFault::Stale => {

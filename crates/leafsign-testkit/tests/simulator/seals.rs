@@ -209,3 +209,62 @@ fn writes_no_head_while_the_ledger_is_sealed() {
         Ok(())
     });
 }
+
+#[test]
+fn names_the_clocks_after_they_step_on_every_node() {
+    for (offset_ms, expected) in [(30_000, "stepped by +30 s"), (-30_000, "stepped by -30 s")] {
+        assert_passes(&create_tolerant_settings(3), |world| {
+            let (nodes, duration_ms) = (world.list_nodes(), FAULT_DURATION_MS);
+            world.inject_fault(Fault::SetClocks { nodes, offset_ms, duration_ms });
+            let advice = wait_for_seal(world)?;
+            assert!(advice.contains(expected) && !advice.contains("restart"), "{advice}");
+            recover_nothing_lost(world)?;
+            sign(world, MAIN_KEY)?;
+            kill(world, world.list_nodes(), 0);
+            let advice = wait_for_seal(world)?;
+            assert!(advice.contains("every node has restarted"), "{advice}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn advises_to_start_only_a_replica_that_does_not_run() {
+    for (is_running, is_emptied, expected) in [
+        (true, true, "ledger-0 runs, but its head in s3://store-0 was lost"),
+        (true, false, "ledger-0 runs, but cannot use its head in s3://store-0"),
+        (false, false, "Start or reconnect ledger-0"),
+    ] {
+        assert_passes(&create_settings(), |world| {
+            let nodes = list_replicas(world);
+            match is_emptied {
+                true => world.inject_fault(Fault::EraseDisks(vec![NodeId::Store(0)])),
+                false => isolate(world, vec![NodeId::Store(0)], FAULT_DURATION_MS),
+            }
+            kill(world, nodes[1..].to_vec(), 0);
+            kill(world, nodes[..1].to_vec(), if is_running { 0 } else { FAULT_DURATION_MS });
+            let advice = wait_for_seal(world)?;
+            assert!(advice.contains(expected), "{advice}");
+            assert_eq!(advice.contains("Start"), !is_running, "{advice}");
+            assert_eq!(advice.contains("resumes by itself"), !is_emptied, "{advice}");
+            recover_nothing_lost(world)?;
+            sign(world, MAIN_KEY)
+        });
+    }
+}
+
+#[test]
+fn advises_no_generation_while_a_store_is_unreachable() {
+    assert_passes(&create_settings(), |world| {
+        isolate(world, vec![NodeId::Store(2)], 12_000);
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Store(0), NodeId::Store(1)]));
+        world.run_for(6000)?;
+        let advice = wait_for_seal(world)?;
+        assert!(advice.contains("unavailable: s3://store-2"), "{advice}");
+        assert!(!advice.contains("--stores-lost"), "{advice}");
+        world.run_for(12_000)?;
+        let advice = wait_for_seal(world)?;
+        assert!(advice.contains("--stores-lost --generation"), "{advice}");
+        Ok(())
+    });
+}

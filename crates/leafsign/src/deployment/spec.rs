@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use leafsign_ledger::consensus::is_majority;
+use leafsign_ledger::reservations::StoreLayout;
 use leafsign_process::config::load_toml;
 use leafsign_protocol::Slot;
 use leafsign_protocol::limits::check_name;
@@ -95,18 +95,9 @@ impl Spec {
         Self::from_file(path, load_toml(path)?).with_context(|| path.display().to_string())
     }
 
-    /// Returns a warning if one of several stores holds a majority of the heads.
-    pub fn describe_head_majority(&self) -> Option<String> {
-        let count_heads = |index| self.head_stores.iter().filter(|other| **other == index).count();
-        let mut stores = self.reservation_stores.iter().enumerate();
-        let (_, store) =
-            stores.find(|(index, _)| is_majority(count_heads(*index), self.head_stores.len()))?;
-        (self.reservation_stores.len() > 1).then(|| {
-            format!(
-                "warning: {store} holds a majority of the heads, so signing stops whenever that one \
-                 store fails; spread `{HEADS_FIELD}` over all stores"
-            )
-        })
+    pub fn get_store_layout(&self) -> StoreLayout {
+        let urls = Vec::from_iter(self.reservation_stores.iter().map(ToString::to_string));
+        StoreLayout::new(&urls, &self.head_stores, self.ledgers.len() as u8)
     }
 
     pub fn list_nodes(&self) -> impl Iterator<Item = &Node> {

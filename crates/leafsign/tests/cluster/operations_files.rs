@@ -150,14 +150,19 @@ fn head_stores_follow_the_regions_unless_the_spec_lists_them() {
 }
 
 #[test]
-fn warns_if_one_store_holds_a_majority_of_the_heads() {
-    for (indexes, expects_warning) in [("[1, 0, 1]", true), ("[2, 0, 1]", false)] {
-        let directory = tempfile::tempdir().unwrap();
-        let spec = format!("head_stores = {indexes}\n{}", get_manual_spec());
-        let output = create_init(directory.path(), &spec).output().unwrap();
+fn store_with_most_heads_is_refused_for_a_new_cluster_and_reported_for_an_existing_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let create_command = |indexes| {
+        create_init(directory.path(), &format!("head_stores = {indexes}\n{}", get_manual_spec()))
+    };
+    let error = expect_failure(&mut create_command("[1, 0, 1]"), 1);
+    assert!(error.contains("holds most heads") && error.contains("`head_stores`"), "{error}");
+    assert!(!directory.path().join("cluster").exists());
+    for (indexes, expects_warning) in [("[2, 0, 1]", false), ("[1, 0, 1]", true)] {
+        let output = create_command(indexes).output().unwrap();
         let stderr = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.success(), "{stderr}");
-        assert_eq!(stderr.contains("a majority of the heads"), expects_warning, "{stderr}");
+        assert_eq!(stderr.contains("holds most heads"), expects_warning, "{stderr}");
     }
 }
 
@@ -179,6 +184,8 @@ fn refuses_head_stores_that_cannot_hold_every_head() {
         let error = expect_failure(&mut create_init(directory.path(), &create_spec(field)), 1);
         assert!(error.contains("head_stores") && error.contains(expected), "{field}: {error}");
     }
+    // Only an existing cluster may have most heads in one store.
+    expect_success(&mut create_init(directory.path(), get_manual_spec()));
     expect_success(&mut create_init(directory.path(), &create_spec("head_stores = [0, 1, 1]")));
 
     let path = directory.path().join("cluster/ledger-0/config.toml");

@@ -151,12 +151,12 @@ fn replaces_one_failed_store_of_three() {
 #[test]
 fn move_does_not_finish_before_the_old_stores_are_retired() {
     let (stores, directory) = (Stores::start(3), tempfile::tempdir().unwrap());
-    let mut recorded = start_with_heads_in_first_store(&stores);
+    let mut recorded = start_with_old_copy(&stores);
     set_spec_stores(&mut recorded, &list_directory_stores(directory.path()));
     recorded.run_shell(INIT);
     recorded.fixture.cluster.get_ledger(1).restart();
     recorded.run_shell("leafsign cluster status --wait");
-    set_faults(&stores.proxies[1..], REFUSES_WRITES);
+    set_faults(&stores.proxies[1..], StoreFault::RefusesRecordWrites);
     for _ in 0..2 {
         recorded.assert_failure(&format!("{MOVE} --timeout 3"), "run the command again");
     }
@@ -178,7 +178,7 @@ fn move_does_not_finish_before_the_old_stores_are_retired() {
 #[test]
 fn move_continues_after_a_crash_of_every_replica_in_each_step() {
     let (old, new) = (Stores::start(3), Stores::start(3));
-    let mut recorded = start_with_heads_in_first_store(&old);
+    let mut recorded = start_with_old_copy(&old);
     let epoch = recorded.get_epoch();
     set_spec_stores(&mut recorded, &new.urls);
     let cluster = &recorded.fixture.cluster;
@@ -193,7 +193,7 @@ fn move_continues_after_a_crash_of_every_replica_in_each_step() {
         })
     };
 
-    set_faults(&old.proxies[1..], REFUSES_WRITES);
+    set_faults(&old.proxies[1..], StoreFault::RefusesRecordWrites);
     let command = cluster.spawn_command(MOVE.split(' ').skip(1));
     wait_for_head("the retirement starts", &|head| head.destination_urls.is_some());
     drop(command);
@@ -209,9 +209,8 @@ fn move_continues_after_a_crash_of_every_replica_in_each_step() {
     // No head moves while most new stores lack the record.
     set_faults(&new.proxies[..1], StoreFault::None);
     recorded.assert_failure(&format!("{MOVE} --timeout 10"), "run the command again");
-    let mut heads =
-        cluster.get_statuses().into_iter().map(|status| status.unwrap().head.0.unwrap());
-    assert!(heads.all(|head| head.url == old.urls[0]));
+    let heads = cluster.get_statuses().into_iter().map(|status| status.unwrap().head.0.unwrap());
+    assert_eq!(Vec::from_iter(heads.map(|head| head.url)), old.urls);
 
     set_faults(&new.proxies, StoreFault::Slow(Duration::from_millis(50)));
     wait_for_head("a head moves", &|head| new.urls.contains(&head.url));
@@ -405,10 +404,9 @@ fn moves_a_head_between_the_same_stores() {
     recorded.assert_resumed(epoch);
 }
 
-/// Returns a cluster that commits while stores 1 and 2 fail, and whose nodes have a copy `old`.
-fn start_with_heads_in_first_store(stores: &Stores) -> RecordedCluster {
+/// Returns a cluster whose nodes have a copy `old`.
+fn start_with_old_copy(stores: &Stores) -> RecordedCluster {
     let recorded = stores.start_cluster();
-    recorded.run_shell(&format!("sed -i '1i head_stores = [0, 0, 0]' spec.toml; {MOVE}"));
     recorded.copy_all_data("old");
     recorded
 }

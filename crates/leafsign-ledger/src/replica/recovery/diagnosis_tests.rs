@@ -3,7 +3,7 @@
 use leafsign_protocol::operator::{NodeVersion, Role};
 use leafsign_protocol::{Appended, Ballot, Epoch, Mark, Slot, Term};
 
-use super::diagnosis::{Diagnosis, GroupView};
+use super::diagnosis::{Diagnosis, DiagnosisTracker, GroupView};
 use super::plan_tests::create_node_report;
 use super::report::NodeReport;
 use crate::consensus::{Entry, Log, Members};
@@ -205,5 +205,25 @@ fn ignores_emptied_stores_that_a_later_history_has_left() {
         let accesses =
             [HeadAccess::Owned(fixture.heads[0]), HeadAccess::Missing, HeadAccess::Missing];
         assert_eq!(fixture.diagnose(&accesses), Diagnosis::Sealed(SealCause::RolledBack(loss)));
+    }
+}
+
+/// At the end of a store's outage, a commit can arrive before the statuses of the heads that hold it.
+#[test]
+fn reports_no_lost_heads_after_a_store_outage() {
+    let unconfirmed =
+        |slot| SealCause::Unconfirmed { restarted_slot: Slot(0), absent_slot: Slot(slot) };
+    let mut tracker = DiagnosisTracker::default();
+    for (next_counter, cause, expected_counter) in [
+        (1, Some(unconfirmed(1)), Some(1)),
+        (2, Some(unconfirmed(2)), Some(1)),
+        (3, Some(SealCause::StoresEmpty), Some(3)),
+        (4, Some(SealCause::StoresEmpty), Some(3)),
+        (5, None, None),
+        (6, Some(SealCause::StoresEmpty), Some(6)),
+    ] {
+        let diagnosis = cause.map_or(Diagnosis::Unavailable, Diagnosis::Sealed);
+        tracker.record_diagnosis(Some(diagnosis), next_counter);
+        assert_eq!(tracker.find_seal(), cause.zip(expected_counter));
     }
 }

@@ -1,9 +1,10 @@
 //! Whether this replica may campaign: only while something shows that the stores were not restored
 //! together with the disks (S7).
 
-use leafsign_protocol::is_mutant;
+use leafsign_protocol::{Slot, is_mutant};
 
 use super::report::{HeadsAssessment, NodeReport};
+use crate::replica::io::Now;
 use crate::replica::messages::PeerStatus;
 
 /// The default is the state of a process that has just started.
@@ -16,9 +17,46 @@ pub struct CampaignGate {
     /// Whether this replica hears a node with continuous uptime, which its peers may not.
     hears_survivor: bool,
     may_campaign: bool,
+    /// What has ended the uptime, until it starts again.
+    clock_gap: Option<ClockGap>,
+}
+
+/// The time between two consecutive inputs of a replica, if it exceeds `max_pause_ms`.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct ClockGap {
+    /// By the monotonic clock.
+    pause_ms: u64,
+    /// How much further the wall clock has moved.
+    step_ms: i64,
+}
+
+impl ClockGap {
+    pub fn measure(earlier: Now, now: Now) -> Self {
+        let pause_ms = now.monotonic.abs_diff(earlier.monotonic).as_millis() as u64;
+        let step_ms = now.wall_time_ms.wrapping_sub(earlier.wall_time_ms).wrapping_sub(pause_ms);
+        Self { pause_ms, step_ms: step_ms as i64 }
+    }
+
+    pub fn describe(self, slot: Slot) -> String {
+        match self.step_ms.unsigned_abs() >= self.pause_ms {
+            true => {
+                format!("the clock of {slot} stepped by {:+.0} s", self.step_ms as f64 / 1000.0)
+            }
+            false => format!("{slot} paused for {:.0} s", self.pause_ms as f64 / 1000.0),
+        }
+    }
 }
 
 impl CampaignGate {
+    /// A process that has seen `gap` knows no more than a new one.
+    pub fn from_clock_gap(gap: ClockGap) -> Self {
+        Self { clock_gap: Some(gap), ..Self::default() }
+    }
+
+    pub fn get_clock_gap(&self) -> Option<ClockGap> {
+        self.clock_gap
+    }
+
     /// See [`crate::replica::messages::DiskReport::has_continuous_uptime`].
     pub fn has_continuous_uptime(&self) -> bool {
         self.has_continuous_uptime
@@ -42,6 +80,7 @@ impl CampaignGate {
     /// Call it while this process is a promoted member of a group that commits.
     pub fn start_uptime(&mut self) {
         self.has_continuous_uptime |= self.has_seen_commit;
+        self.clock_gap.take_if(|_| self.has_continuous_uptime);
     }
 
     pub fn end_uptime(&mut self) {

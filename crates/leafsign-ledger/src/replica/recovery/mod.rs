@@ -25,8 +25,8 @@ mod store_checks;
 
 pub use self::catch_up::{CatchUp, CatchUpEvent};
 pub use self::cold_start::{ColdStart, ColdStartContext, ColdStartEvent, NewEpoch};
-pub use self::diagnosis::{Diagnosis, GroupView};
-pub use self::gate::CampaignGate;
+pub use self::diagnosis::{Diagnosis, DiagnosisTracker, GroupView};
+pub use self::gate::{CampaignGate, ClockGap};
 pub use self::migration::MigrationRequest;
 pub use self::plan::Recovery;
 pub use self::report::{HeadsAssessment, NodeReport};

@@ -44,6 +44,11 @@ pub struct ReplaceArgs {
 pub fn run_init(args: InitArgs, options: &GlobalOptions) -> anyhow::Result<()> {
     let spec = Spec::load(&args.spec)?;
     let is_new = !has_authority(&args.output_directory);
+    let layout = spec.get_store_layout();
+    // An existing cluster must be able to renew its certificates.
+    if is_new {
+        layout.check_head_placement().map_err(anyhow::Error::msg)?;
+    }
     let changes = Changes {
         renews_certificates: args.renew,
         replaced_node: None,
@@ -56,8 +61,8 @@ pub fn run_init(args: InitArgs, options: &GlobalOptions) -> anyhow::Result<()> {
              sslmode=verify-full and sslrootcert=FILE to the URL"
         );
     }
-    if let Some(warning) = spec.describe_head_majority() {
-        eprintln!("{warning}");
+    if let Some(problem) = layout.describe_head_majority() {
+        eprintln!("warning: {problem}");
     }
     let next_steps = if is_new {
         format!(

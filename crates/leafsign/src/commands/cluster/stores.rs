@@ -97,9 +97,6 @@ pub async fn run_declare_destroyed(
 pub async fn run_move(args: MoveArgs, options: &GlobalOptions) -> anyhow::Result<()> {
     args.removed.check_absent()?;
     let spec = Spec::load(&args.spec)?;
-    if let Some(warning) = spec.describe_head_majority() {
-        eprintln!("{warning}");
-    }
     let Spec { reservation_stores, head_stores, .. } = spec;
     let urls: Vec<_> = reservation_stores.iter().map(ToString::to_string).collect();
     let move_options =

@@ -220,15 +220,8 @@ fn describe_move(statuses: &[&ReplicaStatus]) -> Option<String> {
 
 /// Returns what to do about the store with the most severe fault.
 fn describe_store_fault(stores: &[StoreStatus]) -> Option<String> {
-    let empty_count = stores.iter().filter(|store| store.state == StoreState::Empty).count();
-    if 2 * empty_count > stores.len() {
-        let empty = stores.iter().filter(|store| store.state == StoreState::Empty);
-        return Some(format!(
-            "these stores have no record: {}. Do not restart any node. If they were emptied, and no \
-             other copy of this ledger has run since, run `leafsign cluster refill-stores \
-             --operator-config operator.toml --stores-lost`, which skips no leaf.",
-            Vec::from_iter(empty.map(|store| store.url.as_str())).join(", ")
-        ));
+    if let Some(advice) = describe_empty_majority(stores) {
+        return Some(advice);
     }
     // A record gets old when the others fail, so it is named last.
     let (stale, others): (Vec<_>, Vec<_>) =
@@ -238,11 +231,34 @@ fn describe_store_fault(stores: &[StoreStatus]) -> Option<String> {
             StoreState::Current => return None,
             StoreState::Stale => "holds an old record; check that it accepts writes",
             StoreState::Ahead => "shows a history that this ledger lacks, so the ledger will seal itself",
-            StoreState::Empty => "has no record; run `leafsign cluster refill-stores --operator-config operator.toml`",
+            StoreState::Empty => "has no record; check that its URL leads to the right server, and then run `leafsign cluster refill-stores --operator-config operator.toml`",
             StoreState::Moved => "is retired by a move; unless that is in progress, correct `reservation_stores`",
             StoreState::Unavailable => "is unavailable; repair it",
         };
         Some(format!("store {} {fault}.", store.url))
+    })
+}
+
+/// A new generation gives up most leaves of each key, so it comes last, and only if every store answers.
+fn describe_empty_majority(stores: &[StoreStatus]) -> Option<String> {
+    let list_urls = |state| {
+        Vec::from_iter(stores.iter().filter(|it| it.state == state).map(|it| it.url.as_str()))
+    };
+    let (empty_urls, unavailable_urls) =
+        (list_urls(StoreState::Empty), list_urls(StoreState::Unavailable));
+    let last_remedy = match unavailable_urls.is_empty() {
+        true => "Only if their objects are lost permanently, stop every node, start them again, and run `leafsign \
+                 recover --operator-config operator.toml --restored --stores-lost --generation N --dry-run`. That \
+                 gives up most leaves of each key."
+            .to_owned(),
+        false => format!("Repair {} too, and check again.", unavailable_urls.join(", ")),
+    };
+    (2 * empty_urls.len() > stores.len()).then(|| {
+        format!(
+            "these stores have no record: {}. First check that each URL leads to the right server, and that each \
+             server runs on its own disk. {last_remedy}",
+            empty_urls.join(", ")
+        )
     })
 }
 
@@ -260,4 +276,31 @@ fn describe_full_disks(statuses: &[&ReplicaStatus]) -> Option<String> {
             disks.join(", ")
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn advises_a_generation_only_if_most_stores_are_empty_and_the_others_answer() {
+        use StoreState::{Current, Empty, Unavailable};
+        for (states, is_advised) in [
+            ([Empty, Empty, Current], true),
+            ([Empty, Empty, Unavailable], false),
+            ([Empty, Unavailable, Unavailable], false),
+            ([Empty, Current, Current], false),
+        ] {
+            let stores = states.map(|state| StoreStatus {
+                url: "s3://store".into(),
+                state,
+                error: None,
+                written_at_ms: None,
+                latency_us: None,
+            });
+            let advice = describe_store_fault(&stores).unwrap();
+            let (_, later_text) = advice.split_once("right server").expect(&advice);
+            assert_eq!(later_text.contains("--generation"), is_advised, "{advice}");
+        }
+    }
 }

@@ -2,6 +2,7 @@
 
 mod advice;
 mod archive;
+mod placement;
 mod signers;
 mod text;
 mod warnings;

@@ -56,8 +56,9 @@ pub fn list_warnings(
         }
         for store in status.list_old_stores().filter(|store| store.is_denied) {
             warnings.push(format!(
-                "{slot} has no access to the old store {}, and a restore on it can reuse leaves. Unless it is \
-                 deleted or empty, run `leafsign cluster retire-store` with its current URL.",
+                "{slot} has no access to the old store {}, and a restore on it can reuse leaves. Give the \
+                 replicas its credentials. Only if it is deleted or empty, run `leafsign cluster declare-destroyed` \
+                 with its URL.",
                 store.url
             ));
         }
@@ -71,6 +72,7 @@ pub fn list_warnings(
         warnings.push(format!("a decision in log entry {index} failed its checks and was refused; see the replicas' logs."));
     }
     warnings.extend(list_clock_warnings(statuses));
+    warnings.extend(super::placement::describe_placement(statuses, replicas.len()));
     for row in replicas.iter().filter(|row| row.has_version_mismatch()) {
         warnings.push(format!("{VERSION_MISMATCH} between this command and {}.", row.name));
     }
