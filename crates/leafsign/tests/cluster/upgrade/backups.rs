@@ -69,7 +69,7 @@ fn check_restore_without_stores(fixture: &Fixture) {
     fixture.check_audit_chain();
     for key in ["one-level", "two-level", "unused", "wide"] {
         let error = fixture.run_failing(&format!("sign --key {key} manifest.json"));
-        assert!(error.contains("exhausted"), "{error}");
+        assert!(error.contains("no leaf left"), "{error}");
     }
 }
 

@@ -16,7 +16,7 @@ unsafe extern "C" {
 
 fn crash_if_chosen(path: &str) {
     // A temporary file takes effect only with its rename.
-    let is_chosen = |text: String| path.contains(&text) && !path.contains(".tmp");
+    let is_chosen = |text: String| path.contains(&text) && !path.ends_with(".tmp");
     if std::fs::read_to_string("crash-path").is_ok_and(is_chosen)
         && std::fs::remove_file("crash-path").is_ok()
     {

@@ -130,7 +130,9 @@ fn finishes_an_interrupted_move_and_fences_its_source() {
         fixture.check_new_leaves(&["wide"]);
         assert!(dev.terminate().success());
 
-        fixture.run_shell("mv former/* stores; rm -r cluster; cp -Rp killed/cluster .");
+        fixture.run_shell(
+            "rm -rf stores/[012]; mv former/* stores; rm -r cluster; cp -Rp killed/cluster .",
+        );
         let _dev = fixture.start_dev("--migrate", "sealed");
         let error = fixture.run_failing("recover --restored --stores-intact --yes");
         assert!(error.contains("moved to other stores"), "{error}");
