@@ -64,6 +64,7 @@ mod tests {
         Disk::open(&(Arc::new(file_system.clone()) as _), &options, CLUSTER_VERSION)
     }
 
+    /// A payload's first `byte` is its cluster version.
     fn extend_entries(mut entries: Vec<Entry>, count: usize, byte: u8) -> Vec<Entry> {
         for _ in 0..count {
             let previous = entries.last().map(|entry| entry.mark);
@@ -78,9 +79,9 @@ mod tests {
 
     #[test]
     fn leaves_the_old_or_the_new_log_after_a_crash_at_every_operation() {
-        let old = extend_entries(Vec::new(), 8, 1);
+        let old = extend_entries(Vec::new(), 8, 4);
         for added_count in [0, 4] {
-            let new = extend_entries(old[..KEPT_COUNT].to_vec(), added_count, 2);
+            let new = extend_entries(old[..KEPT_COUNT].to_vec(), added_count, 5);
             let mut interrupted_marks = BTreeSet::new();
             for operation_count in 0.. {
                 let mut is_finished = false;

@@ -96,10 +96,12 @@ pub fn upgrade_metadata(
         Ok(None) | Err(StorageError::UnsupportedVersion { .. }) => return Ok(()),
         Err(error) => return Err(error.into()),
     };
-    check_policy(PROVISIONAL_VERSION, policy)?;
     let (_, is_quorum_eligible, _, damage): OldMetadata = decode(&bytes)?;
+    // A damaged checkpoint fails before the policy, or no start could follow its quarantine.
+    let lacks_checkpoint = damage != Damage::Detected && read_checkpoint(&**file_system)?.is_none();
+    check_policy(PROVISIONAL_VERSION, policy)?;
     // Without a checkpoint, only the metadata shows the log's version.
-    if damage != Damage::Detected && read_checkpoint(&**file_system)?.is_none() {
+    if lacks_checkpoint {
         upgrade_checkpoint(file_system, options, None)?;
     }
     write_metadata(&**file_system, &Metadata { is_quorum_eligible, damage })

@@ -13,6 +13,7 @@ pub mod record_formats;
 mod tests;
 mod version_1;
 pub mod version_4_recovery;
+pub mod void;
 
 use std::collections::{BTreeSet, VecDeque};
 

@@ -168,7 +168,7 @@ impl Replica {
                     .map(|leader| self.enter_phase(Phase::Leading(Box::new(leader))))
             }
             Phase::Recovering(cold_start) => {
-                cold_start.set_snapshot(snapshot.state.clone());
+                cold_start.set_snapshot(snapshot.clone());
                 Ok(())
             }
             _ => Ok(()),

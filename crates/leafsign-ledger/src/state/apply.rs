@@ -295,6 +295,8 @@ impl LedgerState {
                 self.record_action("ledger".into(), description, records)?;
             }
             Decision::RaiseVersion { cluster_version } => {
+                let is_migration =
+                    !self.header.has_version_4() && self.header.origin < Some(self.header.epoch);
                 if !self.header.has_version_4() {
                     // No checkpoint has held them, so they differ between the replicas.
                     self.team_rates = Default::default();
@@ -305,7 +307,7 @@ impl LedgerState {
                 }
                 self.header.cluster_version = self.header.cluster_version.max(cluster_version);
                 if self.header.has_version_5() && !had_version_5 {
-                    self.start_call_clock();
+                    self.start_call_clock(is_migration);
                 }
             }
             Decision::AnchorPrefix(anchoring) => self.anchor_prefix(anchoring, records)?,

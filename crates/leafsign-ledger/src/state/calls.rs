@@ -60,9 +60,12 @@ impl LedgerState {
     }
 
     /// Call it at the rise to version 5. The clock starts after every call whose outcome was removed.
-    pub(super) fn start_call_clock(&mut self) {
+    ///
+    /// A ledger below version 4 has recorded no outcome, so its migration expires every earlier call.
+    pub(super) fn start_call_clock(&mut self, is_migration: bool) {
         let time_ms = self.get_expiry_time_ms().max(self.operations.clear_removed_minutes());
-        let min_time_ms = self.get_version_4_min_time_ms();
+        let min_time_ms =
+            self.get_version_4_min_time_ms().max(if is_migration { time_ms } else { 0 });
         self.call_clock = CallClock::new(time_ms, min_time_ms, self.header.last_restore);
         // A restore of older data raises the version in its own entry.
         if self.header.accepted.wall_time_ms == self.header.clock.wall_time_ms {

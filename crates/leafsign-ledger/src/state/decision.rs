@@ -426,8 +426,8 @@ pub enum EpochCause {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Restore {
     pub new_admin_token_hash: Option<TokenHash>,
-    /// Whether the bindings after the last accepted mark become void (S6).
-    pub voids_bindings: bool,
+    /// For data without heads, the leaves that another history may have given to other requests (M5).
+    pub voided_leaves: Vec<(KeyIndex, Range<u64>)>,
     /// Per key. Accepted ones never change.
     pub sectors: Vec<SectorState>,
     /// See [`super::RecoveryState`].

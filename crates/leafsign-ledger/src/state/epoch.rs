@@ -1,11 +1,12 @@
 //! Records the first decision of an epoch: a bootstrap, a cold start or a restore.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use leafsign_protocol::{KeyId, LogPosition, TokenHash, is_mutant};
 
 use super::check::{ApplyError, CheckFailure, ensure};
-use super::decision::{EpochCause, EpochStart, Restore, Suspension};
+use super::decision::{EpochCause, EpochStart, KeyIndex, Restore, Suspension};
 use super::records::Records;
 use super::teams::ADMIN_TEAM_ID;
 use super::{LedgerState, SectorState, Token};
@@ -61,7 +62,10 @@ impl LedgerState {
                 voids_bindings,
                 are_stores_lost,
             } => {
-                self.record_restore(new_admin_token_hash, voids_bindings, records)?;
+                if voids_bindings {
+                    self.void_unaccepted_bindings(records)?;
+                }
+                self.record_restore(new_admin_token_hash)?;
                 self.receipt = Some(Arc::new(receipt));
                 if are_stores_lost {
                     self.header.stores_lost_epoch = Some(epoch);
@@ -69,7 +73,8 @@ impl LedgerState {
                 }
             }
             EpochCause::Restored(restore) => {
-                self.record_restore(restore.new_admin_token_hash, restore.voids_bindings, records)?;
+                self.void_leaves(&restore.voided_leaves)?;
+                self.record_restore(restore.new_admin_token_hash)?;
                 self.enter_generation(restore);
             }
         }
@@ -108,12 +113,7 @@ impl LedgerState {
     fn record_restore(
         &mut self,
         new_admin_token_hash: Option<TokenHash>,
-        voids_bindings: bool,
-        records: &Records<'_>,
-    ) -> Result<(), ApplyError> {
-        if voids_bindings {
-            self.void_unaccepted_bindings(records)?;
-        }
+    ) -> Result<(), CheckFailure> {
         self.close_sessions_and_suspend_teams()?;
         new_admin_token_hash.into_iter().for_each(|hash| self.replace_admin_tokens(hash));
         (self.header.last_restore, self.header.seal) = (Some(self.header.epoch), None);
@@ -134,15 +134,20 @@ impl LedgerState {
         self.recovery.lost_mark = restore.lost_mark;
     }
 
-    /// Another history may have given these leaves to other requests, before heads.
+    /// Replays the restore of an earlier release, whose entry does not list these leaves.
     fn void_unaccepted_bindings(&mut self, records: &Records<'_>) -> Result<(), ApplyError> {
-        let mut leaves = Arc::unwrap_or_clone(std::mem::take(&mut self.unconfirmed_leaves));
+        let mut leaves = Vec::clone(&self.unconfirmed_leaves);
         records.visit_bindings(self.header.accepted.archive_len, |binding| {
             let leaf = binding.leaf_index;
             leaves.push((self.key_ids[&KeyId(binding.key_id)], leaf..leaf + 1));
         })?;
+        Ok(self.void_leaves(&leaves)?)
+    }
+
+    fn void_leaves(&mut self, leaves: &[(KeyIndex, Range<u64>)]) -> Result<(), CheckFailure> {
+        self.unconfirmed_leaves = Arc::default();
         for (key_index, leaves) in leaves {
-            Arc::make_mut(&mut self.get_key_mut(key_index)?.voided_leaves).insert(leaves);
+            Arc::make_mut(&mut self.get_key_mut(*key_index)?.voided_leaves).insert(leaves.clone());
         }
         Ok(())
     }

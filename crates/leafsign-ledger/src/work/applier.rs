@@ -18,6 +18,7 @@ use super::jobs::{
 use super::snapshot::{AppliedSummary, KeyRates, Snapshot};
 use crate::consensus::Entry;
 use crate::disk::{read_checkpoint, return_copied_segments};
+use crate::migration::void::BindingScan;
 use crate::state::{
     Batch, Decision, Effects, LedgerState, Lookup, MICROS_PER_SECOND, Records, SignBatch, SignItem,
     Verdict,
@@ -238,7 +239,13 @@ impl Applier {
             ApplyTask::LookUp { round, batches } => {
                 Completion::LookedUp { round, lookups: self.look_up(&batches)?, batches }
             }
-            ApplyTask::TakeSnapshot => Completion::Snapshot(self.take_snapshot()),
+            ApplyTask::TakeSnapshot => {
+                let mut snapshot = Arc::unwrap_or_clone(self.take_snapshot());
+                let scan =
+                    BindingScan::new(&self.state, &self.archive.create_reader(), self.archive_len);
+                snapshot.binding_scan = scan.map_err(ReplicaError::from);
+                Completion::Snapshot(snapshot.into())
+            }
             ApplyTask::CheckMark(mark) => match self.contains(&mark) {
                 Err(StorageError::DamagedRecord { .. }) => {
                     self.blocked_marks.push(mark);
@@ -281,6 +288,7 @@ impl Applier {
             state: self.state.clone(),
             archive_len: self.archive_len,
             rates: self.rates.clone(),
+            binding_scan: Ok(BindingScan::default()),
         })
     }
 

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use leafsign_protocol::Mark;
 
+use crate::ReplicaError;
 use crate::consensus::Members;
+use crate::migration::void::BindingScan;
 use crate::reservations::StorePlacement;
 use crate::state::{Header, Key, KeyIndex, LedgerState, MICROS_PER_SECOND, Sessions};
 
@@ -42,6 +44,8 @@ pub struct Snapshot {
     pub state: LedgerState,
     pub archive_len: u64,
     pub rates: KeyRates,
+    /// Only [`ApplyTask::TakeSnapshot`](super::ApplyTask::TakeSnapshot) fills it.
+    pub binding_scan: Result<BindingScan, ReplicaError>,
 }
 
 /// How fast each key spends leaves. Each replica measures this itself; it is not replicated.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use leafsign_ledger::consensus;
-use leafsign_ledger::state::{AdminEvent, Batch, Decision, EpochCause, Restore};
+use leafsign_ledger::state::{AdminEvent, Batch, Decision, EpochCause};
 use leafsign_protocol::{Epoch, Mark, SessionId};
 
 pub struct Entry {
@@ -35,7 +35,6 @@ pub struct Outline {
     /// The indexes of the entries whose bindings a restore has voided.
     pub voided_indexes: Arc<Vec<Range<u64>>>,
     session_count: u64,
-    accepted_index: u64,
     is_sealed: bool,
 }
 
@@ -163,10 +162,7 @@ impl History {
         match decision {
             Decision::StartEpoch(start) => {
                 outline.cold_start_count += u32::from(mark.position.index > 0);
-                if let EpochCause::Restored(Restore { voids_bindings, .. }) = start.cause {
-                    let voided_indexes =
-                        voids_bindings.then_some(outline.accepted_index + 1..mark.position.index);
-                    Arc::make_mut(&mut outline.voided_indexes).extend(voided_indexes);
+                if let EpochCause::Restored(_) = start.cause {
                     (outline.last_restore, outline.is_sealed, outline.sessions) =
                         (Some(start.epoch), false, Arc::default());
                 }
@@ -198,7 +194,6 @@ impl History {
                     Arc::make_mut(&mut outline.public_keys).push(key.public_key.clone());
                 }
             }
-            Decision::Accept { mark, .. } => outline.accepted_index = mark.position.index,
             Decision::Seal { .. } => outline.is_sealed = true,
             _ => {}
         }

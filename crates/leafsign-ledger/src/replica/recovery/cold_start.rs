@@ -26,7 +26,7 @@ use crate::state::{Decision, LedgerState};
 use crate::timing::{
     HEAD_IDLE_TIMEOUT, HEAD_READ_INTERVAL, NODE_TIMEOUT, OPERATOR_TIMEOUT, STEP_TIMEOUT,
 };
-use crate::work::Caller;
+use crate::work::{Caller, Snapshot};
 use crate::{ReplicaConfig, ReplicaError};
 
 /// Exists while no group commits.
@@ -41,7 +41,7 @@ pub struct ColdStart {
     /// Earlier observations of the stores may be from before a memory snapshot.
     first_sequence: Option<u64>,
     /// The latest snapshot of the applied state.
-    snapshot: Option<Arc<LedgerState>>,
+    snapshot: Option<Arc<Snapshot>>,
     attempt: Option<Attempt>,
 }
 
@@ -236,8 +236,8 @@ impl ColdStart {
         Ok(())
     }
 
-    pub fn set_snapshot(&mut self, state: LedgerState) {
-        self.snapshot = Some(Arc::new(state));
+    pub fn set_snapshot(&mut self, snapshot: Snapshot) {
+        self.snapshot = Some(Arc::new(snapshot));
     }
 
     /// Ends the attempt, if it is the prepared restore of `epoch`.
@@ -422,7 +422,8 @@ impl ColdStart {
         context: &ColdStartContext<'_>,
         heads: &[Head],
     ) -> Result<Arc<KeptHistory>, AttemptError> {
-        let (log, applied) = (context.log, self.snapshot.as_ref().ok_or(AttemptError::Pending)?);
+        let snapshot = self.snapshot.as_ref().ok_or(AttemptError::Pending)?;
+        let (log, applied) = (context.log, &snapshot.state);
         let last =
             attempt.kept.as_ref().map_or(applied.history.get_mark(), |kept| kept.get_last_mark());
         if applied.history.get_next_index() < log.get_first_index() || !log.can_continue(last) {
@@ -439,8 +440,15 @@ impl ColdStart {
             return Ok(kept.clone());
         }
         let max_version = self.config.max_cluster_version;
-        let kept = KeptHistory::new(LedgerState::clone(applied), log, kept_count, max_version);
-        Ok(attempt.kept.insert(Arc::new(kept.map_err(AttemptError::Failed)?)).clone())
+        let kept = KeptHistory::new(applied.clone(), log, kept_count, max_version);
+        let mut kept = kept.map_err(AttemptError::Failed)?;
+        if attempt.recovery.is_restore() {
+            let scan = snapshot.binding_scan.as_ref();
+            let scan = scan.map_err(|error| RecoveryError::UnknownBindings(error.to_string()))?;
+            let leaves = scan.list_voided_leaves(applied, &kept.state, log, max_version);
+            kept.voided_leaves = leaves.map_err(AttemptError::Failed)?;
+        }
+        Ok(attempt.kept.insert(Arc::new(kept)).clone())
     }
 
     /// Refuses while another copy of the ledger may be running (S7).

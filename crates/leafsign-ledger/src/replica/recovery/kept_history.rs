@@ -1,6 +1,7 @@
 //! The entries that a cold start keeps, and what a restore takes from those that it drops (H6).
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use leafsign_protocol::{LogPosition, Mark, ReplicaId};
 
@@ -20,6 +21,8 @@ pub struct KeptHistory {
     pub protective_changes: Vec<Change>,
     /// A dropped seal, with the suspect keys that `state` has.
     pub dropped_seal: Option<(Seal, Vec<KeyIndex>)>,
+    /// See [`Restore::voided_leaves`](crate::state::Restore::voided_leaves).
+    pub voided_leaves: Vec<(KeyIndex, Range<u64>)>,
 }
 
 impl KeptHistory {

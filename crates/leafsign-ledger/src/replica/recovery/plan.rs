@@ -126,6 +126,11 @@ pub enum RecoveryError {
     )]
     UnfencedStores(String),
     #[error(
+        "this data has no heads, so the restore must void its last bindings, but it cannot tell which those are: {0}. \
+         Restore an intact copy"
+    )]
+    UnknownBindings(String),
+    #[error(
         "the new epoch's first entry, which lists every key, has {0} bytes; the log takes up to {MAX_DECISION_BYTES}"
     )]
     EntryTooLong(usize),

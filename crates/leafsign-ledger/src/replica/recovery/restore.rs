@@ -131,7 +131,7 @@ pub fn plan_restore(
     let (lost_mark, voids_bindings) = (find_lost_mark(input), !state.header.has_heads());
     let cause = EpochCause::Restored(Restore {
         new_admin_token_hash: request.new_admin_token_hash,
-        voids_bindings,
+        voided_leaves: input.kept.voided_leaves.clone(),
         sectors: skips.iter().map(|skip| skip.sectors).collect(),
         absent_sectors: absent_keys.iter().filter_map(|key| Some((key.id, key.sectors?))).collect(),
         lost_mark,

@@ -227,3 +227,21 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn only_a_migration_expires_the_earlier_calls() {
+    // The second is a bootstrap, whose epoch is its origin.
+    for (old_version, epoch_number, is_expired) in [(3, 2, true), (2, 1, false), (4, 2, false)] {
+        let mut model = Model::new(4);
+        let header = &mut model.state.header;
+        header.origin = Some(Epoch { number: 1, nonce: 0 });
+        (header.cluster_version, header.epoch.number) = (old_version, epoch_number);
+        model.apply(Decision::RaiseVersion { cluster_version: 5 });
+        let may_be_lost = |started_at_ms| {
+            let identity = CallIdentity { started_at_ms, nonce: "nonce".into() };
+            model.state.may_have_lost_outcome(identity.derive_operation_id(&()))
+        };
+        assert_eq!(may_be_lost(START_MS - 1000), is_expired, "from version {old_version}");
+        assert!(!may_be_lost(model.state.get_call_time_ms()));
+    }
+}

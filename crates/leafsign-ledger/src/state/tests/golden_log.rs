@@ -233,7 +233,11 @@ fn create_log() -> Vec<Entry> {
     fixture.start_epoch(
         fixture.create_epoch_start(create_restore(true, Some(TokenHash([3; 32]))), vec![128]),
     );
-    let restore = Restore { sectors: vec![SectorState::Accepted(SECTORS)], ..Restore::default() };
+    let restore = Restore {
+        voided_leaves: vec![(KEY, 3..5)],
+        sectors: vec![SectorState::Accepted(SECTORS)],
+        ..Restore::default()
+    };
     let start = fixture.create_epoch_start(EpochCause::Restored(restore), vec![896]);
     let epoch = leafsign_protocol::Epoch::from_generation(1, fixture.wall_time_ms);
     fixture.start_epoch(EpochStart { epoch, ..start });

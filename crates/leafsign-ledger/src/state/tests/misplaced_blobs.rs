@@ -8,7 +8,7 @@ use crate::storage::{
     Archive, FileSystem, MemoryFileSystem, Record, StorageError, StorageOptions, parse_records_at,
 };
 
-pub(super) const SEGMENT_HEADER_LEN: u64 = 32;
+const SEGMENT_HEADER_LEN: u64 = 32;
 
 fn open_archive(disk: &Arc<MemoryFileSystem>, len: u64) -> Archive {
     Archive::open(disk.clone(), &StorageOptions::default(), len).unwrap()

@@ -1,6 +1,5 @@
 mod certificate_hashes;
 mod checks;
-mod damaged_restore;
 pub mod fixture;
 mod golden_log;
 mod history;
