@@ -53,6 +53,11 @@ pub enum Refusal {
         "this request needs the ledger's record at archive offset {offset}, which is damaged on every running replica; an operator must repair it from a backup"
     )]
     RecordDamaged { offset: u64 },
+    /// Only in replies, never in the log. Since wire version 6.
+    #[error(
+        "this key has records from before release 0.4.0, and the ledger's archive is being verified; `leafsign cluster status` has the details"
+    )]
+    ArchiveUnverified,
 }
 
 /// The `code` of an HTTP error.
@@ -131,6 +136,7 @@ impl Refusal {
             Self::OperationExpired
             | Self::TreeNotReady
             | Self::LedgerFull
+            | Self::ArchiveUnverified
             | Self::RecordDamaged { .. } => ErrorCode::Unavailable,
         }
     }

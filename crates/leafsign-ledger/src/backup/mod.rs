@@ -7,6 +7,7 @@ mod checkpoint;
 mod keys;
 mod manifest;
 mod placeholders;
+mod prefix;
 mod reconstruction;
 mod restore;
 mod retention;

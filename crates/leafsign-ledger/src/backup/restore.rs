@@ -8,10 +8,11 @@ use leafsign_protocol::operator::Checkpoint;
 
 use super::checkpoint::decode_checkpoint;
 use super::keys::{decode_state, list_keys};
+use super::prefix::PrefixHasher;
 use super::{Backup, Generation, Result, VERSION_1_ARCHIVE, VERSION_1_CHECKPOINT, refuse};
 use crate::disk::{Metadata, is_restored_file, write_checkpoint, write_metadata};
 use crate::storage::{
-    Archive, FileSystem, Record, StorageError, StorageOptions, get_whole_records_len,
+    Archive, BlockLayout, FileSystem, Record, StorageError, StorageOptions, get_whole_records_len,
     parse_records_at,
 };
 use crate::{KeyEncryptionKey, ReplicaError};
@@ -33,6 +34,10 @@ pub struct Verification {
     pub sectorless_key_count: usize,
     /// How the records contradict the state's audit chain. Each is valid, but some were lost or overwritten.
     pub audit_chain_failure: Option<String>,
+    /// Whether the records without anchors differ from those that the ledger has verified or accepted.
+    pub has_other_prefix: bool,
+    /// Whether an operator has accepted that such records are missing, so that the chain cannot match.
+    pub is_prefix_accepted: bool,
 }
 
 impl Backup {
@@ -148,9 +153,14 @@ impl Backup {
             key_count: keys.len(),
             sectorless_key_count: state.keys.iter().filter(|it| !it.sectors.is_accepted()).count(),
             audit_chain_failure: None,
+            has_other_prefix: false,
+            is_prefix_accepted: state.prefix_anchor.is_some_and(|anchor| anchor.is_accepted),
         };
         let mut audit_head = AuditHead::default();
+        let mut prefix =
+            PrefixHasher::new(BlockLayout::new(state.unanchored_archive_len, self.segment_len));
         self.read_records(generation, |records, offset| {
+            prefix.add_bytes(records);
             for item in parse_records_at(records, offset) {
                 verification.record_count += 1;
                 let (range, record) = item?;
@@ -171,6 +181,9 @@ impl Backup {
             Ok(())
         })?;
         verification.audit_chain_failure = state.verify_audit_chain(audit_head).err();
+        verification.has_other_prefix = state
+            .prefix_anchor
+            .is_some_and(|anchor| Some(anchor.digest) != prefix.compute_digest());
         let Some(key_encryption_key) = key_encryption_key else { return Ok(verification) };
         for key in &keys {
             let parts = key.summary_offsets.iter().map(|offset| summaries.get(offset).cloned());

@@ -1,16 +1,16 @@
 //! Routes the events of the verification of the archive's unanchored prefix.
 
 use leafsign_protocol::operator::{ArchiveVerification, OperatorError, OperatorReply};
-use leafsign_protocol::{Address, Priority, Slot};
+use leafsign_protocol::{Address, Priority, Refusal, Slot};
 
 use super::maintenance::{PrefixEvent, PrefixRequest, PrefixVerification, PrefixView};
 use super::messages::{PeerMessage, Request};
 use super::requests::Proposer;
 use super::{Action, Replica};
-use crate::state::PrefixAnchor;
+use crate::state::{PrefixAnchor, Reply};
 use crate::storage::InstalledHashes;
 use crate::timing::{NODE_TIMEOUT, OPERATOR_TIMEOUT};
-use crate::work::{ApplyTask, Caller, Job, JobQueueKind, PrefixResult, Read, Task};
+use crate::work::{ApplyTask, Caller, Job, JobQueueKind, PrefixResult, Read, Task, Waiter};
 
 impl Replica {
     pub(super) fn poll_prefix(&mut self, actions: &mut Vec<Action>) {
@@ -126,6 +126,21 @@ impl Replica {
     pub(super) fn is_prefix_unverified(&self) -> bool {
         self.summary.prefix.is_some()
             && !self.prefix.as_ref().is_some_and(|it| it.is_copy_verified())
+    }
+
+    /// Makes the signer hold the requests that this replica cannot look up yet, while its verification
+    /// may be short. A signer of release 0.4.0 cannot decode their refusal.
+    pub(super) fn defer_unverified_requests(&self, waiter: Waiter, reply: &mut Reply) {
+        let Reply::Signed { items, .. } = reply else { return };
+        for item in
+            items.iter_mut().filter(|item| matches!(item.result, Err(Refusal::ArchiveUnverified)))
+        {
+            let is_overdue =
+                self.prefix.as_ref().is_some_and(|it| it.is_overdue(self.now.monotonic));
+            if !is_overdue || self.signers.has_wire_version_5(waiter.connection) {
+                item.result = Err(Refusal::TreeNotReady);
+            }
+        }
     }
 
     /// Returns whether a ready peer can answer the requests that this replica would defer. Signers and

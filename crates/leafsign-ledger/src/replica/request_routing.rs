@@ -75,7 +75,7 @@ impl Replica {
             ) if operation_id == Some(id) => {
                 Recipient::Operator(caller, result.map_err(|refusal| refusal.to_string()))
             }
-            (proposer, reply) => {
+            (proposer, mut reply) => {
                 let (waiter, command) = match proposer {
                     Proposer::Signer(waiter, command) => (waiter, command),
                     Proposer::KeyBuild(id)
@@ -85,6 +85,7 @@ impl Replica {
                     }
                     proposer => return self.decline_proposal(proposer, actions),
                 };
+                self.defer_unverified_requests(waiter, &mut reply);
                 match match_reply(command, reply, snapshot, copy_count > 1) {
                     Some(content) => Recipient::Signer(waiter, content),
                     None => return self.decline_submission(waiter, actions),

@@ -121,7 +121,8 @@ impl LedgerState {
                 }
                 Ok(PartialLookup { lookup, unknown_offset }) => {
                     matches!(lookup, Lookup::Unbound | Lookup::Unusable { .. })
-                        && unknown_offset.is_some()
+                        && (unknown_offset.is_some()
+                            || self.is_lookup_unverified(item.key_index, records))
                         && self.get_key(item.key_index).is_unusable(replaced_leaf)
                 }
                 Err(StorageError::DamagedRecord { offset, .. }) if records.is_lost(offset) => {

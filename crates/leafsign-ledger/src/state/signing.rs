@@ -124,7 +124,7 @@ impl LedgerState {
                 return Ok(Err(Refusal::TreeNotReady));
             }
             Verdict::Replay if self.is_lookup_unverified(item.key_index, records) => {
-                return Ok(Err(Refusal::TreeNotReady));
+                return Ok(Err(Refusal::ArchiveUnverified));
             }
             Verdict::Replay => match self.look_up(item, records) {
                 Ok(Lookup::Bound { leaf }) => (leaf, true),

@@ -26,6 +26,7 @@ mod key_limits;
 mod links;
 mod login;
 mod networks;
+mod old_archives;
 mod operations;
 mod operations_dev;
 mod operations_files;

@@ -32,6 +32,8 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         key_count,
         sectorless_key_count,
         audit_chain_failure,
+        has_other_prefix,
+        is_prefix_accepted,
     } = (backup.verify_generation(&generation, key.as_ref()))
         .map_err(|error| suggest_generation(&backup, error))
         .with_context(|| format!("generation {number} of {location} fails verification"))?;
@@ -48,7 +50,10 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         "generation {number} of {location} can be restored, but has {placeholder_count} placeholders \
          for records that the ledger had lost"
     );
-    if let Some(cause) = audit_chain_failure {
+    let is_chain_verified = audit_chain_failure.is_none();
+    let prefix_failure = has_other_prefix
+        .then(|| "its records from before release 0.4.0 differ from the ledger's".into());
+    if let Some(cause) = audit_chain_failure.filter(|_| !is_prefix_accepted).or(prefix_failure) {
         bail!(
             "generation {number} of {location} can be restored, but records in it were overwritten: \
              {cause}. Later generations share those records, so start a backup in a new location"
@@ -70,7 +75,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         "record_count": record_count,
         "binding_count": binding_count,
         "key_count": key_count,
-        "audit_chain_verified": true,
+        "audit_chain_verified": is_chain_verified,
         "keys_verified": key.is_some(),
         "generations": Vec::from_iter(generations.iter().map(|(generation, is_complete)| {
             serde_json::json!({
@@ -91,6 +96,12 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
                 if *is_complete { "complete" } else { "incomplete" }.to_owned(),
             ]
         });
+        let chain = match is_chain_verified {
+            true => "the audit log's hash chain matches the state",
+            false => {
+                "the audit log lacks records, as `leafsign cluster accept-archive` has accepted"
+            }
+        };
         let keys = match key {
             Some(_) => format!("all {key_count} keys unwrap to their public keys"),
             None => format!("its {key_count} keys are NOT checked: pass --key-encryption-key-file"),
@@ -101,7 +112,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         };
         format!(
             "{}\ngeneration {number} is intact: {record_count} records, {binding_count} of them \
-             bindings\nthe audit log's hash chain matches the state\n{keys}\n\
+             bindings\n{chain}\n{keys}\n\
              the ledger was in recovery generation {recovery_generation}{sectors}",
             format_table_with_header(["GENERATION", "TIME", "ARCHIVE BYTES", "OBJECTS"], rows)
                 .trim_end()

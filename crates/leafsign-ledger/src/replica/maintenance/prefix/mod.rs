@@ -32,6 +32,8 @@ type Digest = [u8; 32];
 
 /// Between the attempts of a blocked task, of a failed request, and of a proposal.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// Requests wait for a verification during this time from its start. Later ones get 503.
+const MAX_HOLD_DURATION: Duration = Duration::from_secs(2);
 /// Bytes of hashes in one reply.
 const MAX_REPLY_LEN: usize = 1 << 20;
 /// A replica whose copy differs in more bytes leaves a candidate's check to its peers.
@@ -178,6 +180,11 @@ impl PrefixVerification {
     /// Returns whether this replica's lookups in the prefix are exact.
     pub fn is_copy_verified(&self) -> bool {
         self.installed.as_ref().is_some_and(|installed| installed.is_index_verified)
+    }
+
+    /// Returns whether the verification takes too long for requests to wait for it.
+    pub fn is_overdue(&self, now: Duration) -> bool {
+        now >= self.started_at + MAX_HOLD_DURATION && !self.is_copy_verified()
     }
 
     /// Returns whether a repair at `offset` takes blocks that it compares with their hashes.
