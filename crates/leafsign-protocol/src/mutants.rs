@@ -18,7 +18,7 @@ pub enum Mutant {
     AcceptsSupersededCopy,
     /// R1: a signer uses a binding without raising its mark.
     BindsBeforeRaisingMark,
-    /// R3: restarted replicas elect a leader in the next term, which a lost history may have had.
+    /// R1: restarted replicas elect a leader in the next term, which a lost history may have had.
     RepeatsTerm,
     /// P3: a wrong stored leaf takes its whole subtree with it.
     SkipsNeighborsOfFaultyLeaf,
@@ -68,8 +68,6 @@ pub enum Mutant {
     TrustsAdoptedHead,
     /// H11: a proxy write counts although the log does not pass the head's mark.
     ProxyIgnoresMark,
-    /// H13: the cluster version rises although no head excludes release 0.3.0.
-    OmitsReleaseExclusion,
     /// H12: a follower marks each entry that it has synced.
     MarksAnyFork,
     /// H12: a voter requires its log's end although that is on another fork than the candidate's.

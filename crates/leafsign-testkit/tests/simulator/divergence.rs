@@ -123,6 +123,22 @@ fn freezes_keys_without_a_leader_to_log_the_seal() {
     });
 }
 
+/// The lost mark has a higher term than the snapshot. It proves the fork only if the log has passed it.
+#[test]
+fn freezes_keys_without_a_leader_after_elections_in_the_lost_history() {
+    for mutant in [Some(Mutant::RepeatsTerm), None] {
+        ACTIVE_MUTANT.set(mutant);
+        let suspect_names = run_to_result(|world| {
+            diverge(world, true)?;
+            kill(world, list_replicas(world), 1000);
+            world.run_for(1100)?;
+            wait_for_seal(world)?;
+            recover_and_list_suspects(world)
+        });
+        assert_eq!(suspect_names.contains(&MAIN_KEY.into()), mutant.is_none(), "{mutant:?}");
+    }
+}
+
 #[test]
 fn refill_after_a_suspect_seal_advises_a_generation() {
     let reply = run_to_result(|world| {

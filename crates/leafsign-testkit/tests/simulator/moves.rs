@@ -4,7 +4,8 @@ use leafsign_protocol::mutants::Mutant;
 use leafsign_protocol::operator::{MoveOptions, OperatorRequest, RestoreRequest, StoresAssertion};
 use leafsign_protocol::{Appended, Slot};
 use leafsign_testkit::simulator::{
-    Build, CopySource, Cut, Fault, MAIN_KEY, NodeId, Property, Settings, Stop, World, run_scenario,
+    Build, CopySource, Cut, Fault, MAIN_KEY, NodeId, Property, Settings, Stop, StoreDegradation,
+    World, run_scenario,
 };
 use rayon::prelude::*;
 
@@ -426,6 +427,32 @@ fn refuses_the_forced_move_of_release_0_4() {
         let reply = world.call_coordinator(OperatorRequest::MoveStores { urls, options })?.1;
         assert_refused(reply, "--generation");
         assert!(!world.get_counters().contains_key("move.Retiring"));
+        Ok(())
+    });
+}
+
+/// Store 2 has missed the retirement and store 1 loses it, so only the heads lead to the later set.
+#[test]
+fn refuses_a_restore_on_old_stores_of_which_one_went_back() {
+    let mutant = Mutant::IgnoresLaterGeneration;
+    assert_caught(mutant, Property::Accounting, create_settings(), |world| {
+        world.inject_fault(Fault::TakeSnapshot);
+        let degradation = StoreDegradation {
+            refuses_record_writes: true,
+            until_ms: world.now_ms + 60_000,
+            ..Default::default()
+        };
+        world.inject_fault(Fault::DegradeStores { store_indexes: vec![2], degradation });
+        move_stores(world, 2)?;
+        keep_signing(world, 4000)?;
+        world.inject_fault(Fault::RollBackOneStore {
+            snapshot: 0,
+            nodes: Vec::new(),
+            has_record: true,
+        });
+        replace_disks(world, 0, 0)?;
+        world.end_faults();
+        assert_refused(restore_on_intact_stores(world)?, "moved to other stores");
         Ok(())
     });
 }

@@ -25,6 +25,10 @@ impl Checker {
         {
             self.frozen_key_names.insert(name.clone());
         }
+        if let Request::Admin(AdminRequest::CreateKey(spec)) = &call.request {
+            self.recovery_leaves
+                .extend(spec.recovery_leaves.map(|count| (spec.name.clone(), count)));
+        }
     }
 
     pub fn check_answer(
@@ -192,22 +196,6 @@ impl Checker {
         first: &ReturnedSignature,
         second: &ReturnedSignature,
     ) -> Option<&'static str> {
-        let (older, newer) = match first.binding.position.index <= second.binding.position.index {
-            true => (first, second),
-            false => (second, first),
-        };
-        if self.history.is_ancestor(older.binding, newer.binding) {
-            let decisions = self.history.list_decisions_backward(newer.binding);
-            let mut later = decisions.take_while(|(entry, _)| entry.parent >= Some(older.binding));
-            if later.any(|(_, decision)| matches!(decision, Decision::AcceptLostRecords { .. })) {
-                return Some("AcceptedLoss");
-            }
-            let voided_indexes = &self.history.get_outline(newer.binding).voided_indexes;
-            return voided_indexes
-                .iter()
-                .any(|indexes| indexes.contains(&older.binding.position.index))
-                .then_some("VoidedByRestore");
-        }
         if self.is_separated_by_restore(first.binding, second.binding) {
             return Some("LostInRestore");
         }
@@ -305,6 +293,14 @@ impl Checker {
                 || skipped == skipped_by_restore + skipped_by_faulty_tree);
         ensure(is_correct, Property::Accounting, || {
             format!("clients hold {used_count} leaves, but the status is {status:?}")
+        })?;
+        let key = &self.keys[&public_key[..]];
+        let sector = key.get_sector(get_generation(observation.mark));
+        let is_within_sector = remaining <= sector.end - sector.start
+            && status.recovery_leaves == capacity - sector.end
+            && leased >= status.recovery_leaves;
+        ensure(is_within_sector || key.is_from_version_4, Property::Accounting, || {
+            format!("the sector is {sector:?}, but the status is {status:?}")
         })?;
         if skipped_by_faulty_tree > 0 {
             self.count_event("status_reads_with_faulty_tree");

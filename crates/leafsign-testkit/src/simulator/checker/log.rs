@@ -43,8 +43,12 @@ impl Checker {
                     let record = KeyRecord {
                         name: key.name.to_string(),
                         params: key.params,
-                        sectors: Sectors::for_new_key(key.params, generation, None)
-                            .expect("the default is valid"),
+                        sectors: Sectors::for_new_key(
+                            key.params,
+                            generation,
+                            self.recovery_leaves.get(key.name.as_str()).copied(),
+                        )
+                        .expect("the ledger accepts only valid recovery_leaves"),
                         is_from_version_4: self.history.get_outline(mark).cluster_version < 5,
                         max_rate: key.max_rate,
                         tree_len,

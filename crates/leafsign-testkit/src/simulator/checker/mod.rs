@@ -59,6 +59,8 @@ pub struct Checker {
     keys: BTreeMap<Bytes, KeyRecord>,
     /// The keys that a client has asked to freeze.
     frozen_key_names: BTreeSet<String>,
+    /// By name, the keys that a client has ordered with `recovery_leaves`.
+    recovery_leaves: BTreeMap<String, u64>,
     lost_branches: Vec<LostBranch>,
     /// The uncommitted cold starts that trust rolled-back stores, with the time of the rollback.
     trusted_rollbacks: BTreeMap<Mark, u64>,
