@@ -191,7 +191,7 @@ class Cluster:
         )
         for loss in plan["losses"]:
             key = keys[loss["name"]]
-            lost_count = key["remaining"] + key["leased"] - loss["remaining_after"]
+            lost_count = key["remaining"] + key["leased"] - key["recovery_leaves"] - loss["remaining_after"]
             self.losses[f"restore, {loss['name']}"].append(lost_count / key["capacity"])
 
     def wait_for_signature(self, signer_index: int, deadline: float) -> None:

@@ -195,7 +195,7 @@ async fn ensure_key(
     let deadline = tokio::time::Instant::now() + READY_TIMEOUT;
     while !status.ready {
         ensure!(
-            status.remaining + status.leased > 0,
+            status.remaining + status.leased > status.recovery_leaves,
             "it is exhausted; choose another name prefix"
         );
         ensure!(tokio::time::Instant::now() < deadline, "it has no tree after {READY_TIMEOUT:?}");

@@ -87,6 +87,10 @@ pub struct CreateKeyBody {
     /// a key with a profile and at most 32,768 leaves, and otherwise 0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub held_leaves: Option<u64>,
+    /// Leaves set aside for recoveries without the reservation stores, rounded up to whole lower
+    /// trees. Permanent. By default an eighth of a key with at least 1,024 leaves, and otherwise 0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovery_leaves: Option<u64>,
 }
 
 impl CreateKeyBody {

@@ -86,6 +86,11 @@ pub struct CreateArgs {
     /// profile and at most 32768 leaves, else 0]
     #[arg(long, value_name = "N")]
     held_leaves: Option<u64>,
+    /// Leaves set aside for recoveries without the reservation stores, each of which gets half of
+    /// the rest. Permanent, and rounded up to whole lower trees; with 0, such a recovery ends the key
+    /// [default: capacity / 8 with at least 1024 leaves, else 0]
+    #[arg(long, value_name = "N")]
+    recovery_leaves: Option<u64>,
 }
 
 #[derive(clap::Args)]
@@ -135,9 +140,10 @@ async fn create_key(
     args: CreateArgs,
     options: &GlobalOptions,
 ) -> anyhow::Result<ExitCode> {
-    let CreateArgs { name, params, hash, max_rate, profile, held_leaves } = args;
+    let CreateArgs { name, params, hash, max_rate, profile, held_leaves, recovery_leaves } = args;
     let (hash, profile) = (hash.map(|hash| hash.to_string()), profile.map(DeviceProfile::from));
-    let body = CreateKeyBody { name, params, hash, max_rate, profile, held_leaves };
+    let body =
+        CreateKeyBody { name, params, hash, max_rate, profile, held_leaves, recovery_leaves };
     body.parse_params().map_err(|refusal| UsageError(refusal.to_string()))?;
     let spinner = ProgressBar::new_spinner().with_message("building the key's first trees");
     spinner.enable_steady_tick(Duration::from_millis(100));
@@ -218,8 +224,12 @@ fn format_status(key: &KeyStatus) -> String {
                 HumanCount(key.skipped)
             ),
         ),
-        ("  + leased", HumanCount(key.leased).to_string()),
+        ("  + leased", HumanCount(key.leased - key.recovery_leaves).to_string()),
         ("  . remaining", format_share(key.remaining, key.capacity)),
+        (
+            "  r recovery",
+            format!("{} for later generations", format_share(key.recovery_leaves, key.capacity)),
+        ),
         ("held back", format!("{} leaves", HumanCount(key.held_leaves))),
         (
             "max_rate",
@@ -247,14 +257,17 @@ fn format_status(key: &KeyStatus) -> String {
 
 /// Rounds the used part up, so the bar never overstates what remains.
 fn format_capacity_bar(key: &KeyStatus) -> String {
+    let recovery_len = (key.recovery_leaves * CAPACITY_BAR_LEN).div_ceil(key.capacity) as usize;
     let (mut bar, mut used_count) = (String::new(), 0);
-    for (symbol, count) in
-        [("#", key.spent), ("x", key.skipped), ("+", key.leased), (".", key.remaining)]
-    {
+    let leased = key.leased - key.recovery_leaves;
+    for (symbol, count) in [("#", key.spent), ("x", key.skipped), ("+", leased)] {
         used_count += count;
         let end = (used_count * CAPACITY_BAR_LEN).div_ceil(key.capacity) as usize;
         bar += &symbol.repeat(end - bar.len());
     }
+    let free_len = CAPACITY_BAR_LEN as usize - bar.len();
+    bar += &".".repeat(free_len.saturating_sub(recovery_len));
+    bar += &"r".repeat(recovery_len.min(free_len));
     format!("[{bar}]")
 }
 

@@ -258,7 +258,7 @@ async fn check_sign_options(
 async fn describe_low_key(client: &Client, key: &str, results: &[FileResult]) -> Option<String> {
     results.iter().flatten().find(|signed| signed.is_in_second_half)?;
     let status = client.with_timeout(ATTEMPT_TIMEOUT).get_key(key).await.ok()?;
-    let unspent = status.leased + status.remaining;
+    let unspent = status.leased - status.recovery_leaves + status.remaining;
     (unspent * LOW_CAPACITY_DIVISOR < status.capacity).then(|| {
         format!(
             "key {key} has {} of {} leaves left, of which {} are held back; roll over to a successor key",

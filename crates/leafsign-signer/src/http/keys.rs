@@ -64,8 +64,8 @@ async fn create_key(
     let body: CreateKeyBody = receive_json(&mut caller, body).await?;
     check_name("key", &body.name)?;
     let params = body.parse_params()?;
-    let CreateKeyBody { name, max_rate, profile, held_leaves, .. } = body;
-    let spec = KeySpec { name, params, max_rate, profile, held_leaves, recovery_leaves: None };
+    let CreateKeyBody { name, max_rate, profile, held_leaves, recovery_leaves, .. } = body;
+    let spec = KeySpec { name, params, max_rate, profile, held_leaves, recovery_leaves };
     let mut key = *call_ledger!(caller, AdminRequest::CreateKey(spec), Key);
 
     let mut poll_interval = MIN_POLL_INTERVAL;

@@ -66,7 +66,7 @@ fn freeze_signer(run: &FaultRun, signer: &Node, freeze_time: Duration, free_coun
     // The key is read before the freeze, since a call through the signers can outlast the lease.
     let spent_count = wait_until("the signer holds its lease", || {
         let key = run.list_keys().remove(0);
-        let is_due = key.built_leaves >= key.leased + free_count
+        let is_due = key.built_leaves >= key.leased - key.recovery_leaves + free_count
             && run.count_leased_leaves(&signer.name) > MIN_FROZEN_LEAVES * 11 / 10;
         is_due.then_some(key.spent)
     });
@@ -171,10 +171,15 @@ pub fn run_signer_churn(config: RunConfig, kill_count: usize, interval: Duration
 
     run.cluster.signers.iter().for_each(Node::restart);
     wait_until("every lease has returned", || {
-        run.list_keys().iter().all(|key| key.leased == 0).then_some(())
+        run.list_keys().iter().all(|key| key.leased == key.recovery_leaves).then_some(())
     });
     for key in run.list_keys() {
-        assert_eq!(key.spent + key.remaining, key.capacity, "leaves of key {} are lost", key.name);
+        assert_eq!(
+            key.spent + key.remaining + key.recovery_leaves,
+            key.capacity,
+            "leaves of key {} are lost",
+            key.name
+        );
     }
     (run.finish(), tree_wait_count)
 }

@@ -21,7 +21,7 @@ pub fn start_cluster(signer_toml: &str) -> (Cluster, Api) {
     let builder = ClusterBuilder::new(env!("CARGO_BIN_EXE_leafsign"));
     let cluster = builder.signer_count(1).signer_toml(signer_toml).start();
     let api = Api::connect(&cluster, Version::HTTP_2);
-    api.create_key(json!({"name": "k", "params": "h10w4"}));
+    api.create_key(json!({"name": "k", "params": "h10w4", "recovery_leaves": 0}));
     (cluster, api)
 }
 

@@ -51,7 +51,7 @@ fn connect_without_replies(fixture: &Fixture, other_endpoints: &[String]) -> Cli
 #[test]
 fn certificate_survives_crashes_at_tree_boundary() {
     let builder = create_builder().ledger_toml("timing.session_timeout_ms = 1500");
-    let fixture = Fixture::start_with(builder, "h5w4/h5w4");
+    let fixture = Fixture::start_with(builder, "h5w4/h5w4 --recovery-leaves 0");
     let mut signatures = fixture.sign_batch_on(0, "first", 31);
     // The last leaf of tree 0, and the first and second of tree 1.
     for leaf_index in 31..34 {

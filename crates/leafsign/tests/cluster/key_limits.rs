@@ -53,7 +53,8 @@ fn a_small_profile_holds_leaves_back_until_an_admin_releases_them() {
     write_files(&fixture, "dist", 1100);
     fixture.assert_failure("leafsign sign --key key dist/*", 1, "last 64 leaves are held back");
     let status = fixture.get_status();
-    assert_eq!((status.spent, status.leased + status.remaining, status.held_leaves), (960, 64, 64));
+    let unspent = status.leased - status.recovery_leaves + status.remaining;
+    assert_eq!((status.spent, unspent, status.held_leaves), (832, 64, 64));
 
     write_files(&fixture, "update", 5);
     fixture.run_shell("leafsign team create ci --key key; leafsign token create ci > token");
@@ -79,7 +80,7 @@ fn a_small_profile_holds_leaves_back_until_an_admin_releases_them() {
 fn warns_of_a_low_key_with_two_levels_and_a_pinned_public_key() {
     let fixture = Fixture::start("h5w4/h5w4");
     fixture.run_shell("leafsign key public key > key.pub");
-    for (directory, count, is_warning_expected) in [("a", 800, false), ("b", 30, true)] {
+    for (directory, count, is_warning_expected) in [("a", 672, false), ("b", 30, true)] {
         write_files(&fixture, directory, count);
         let script = format!("leafsign sign --key key --public-key key.pub {directory}/* 2>&1");
         assert_eq!(fixture.run_shell(&script).contains("warning"), is_warning_expected);

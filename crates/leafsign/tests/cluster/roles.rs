@@ -98,7 +98,7 @@ fn the_backup_certificate_can_only_back_up() {
         "cluster admin-token create",
         "cluster admin-token revoke --all",
         "cluster bootstrap",
-        "cluster receipt",
+        "cluster declare-destroyed file:///former",
         "cluster refill-stores",
         "recover --nothing-lost --yes",
     ] {

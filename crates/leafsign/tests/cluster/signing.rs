@@ -8,11 +8,12 @@ use sha2::{Digest, Sha256};
 use crate::signing_fixture::{Fixture, collect_distinct_leaves, create_builder, verify_outside};
 
 /// Each signer holds a large part of a 1,024-leaf key, and loses it after 2 s of silence.
+/// The key has no recovery leaves, so `leased` counts only the signers' leases.
 fn start_with_large_leases() -> Fixture {
     let builder = create_builder()
         .ledger_toml("timing.session_timeout_ms = 2000")
         .signer_toml("min_lease_len = 200");
-    Fixture::start_with(builder, "h10w4")
+    Fixture::start_with(builder, "h10w4 --recovery-leaves 0")
 }
 
 #[test]
@@ -154,7 +155,12 @@ fn one_level_key_gives_exactly_its_capacity() {
 
 #[test]
 fn two_level_key_gives_exactly_its_capacity() {
-    check_exhaustion("h5w8/h5w8", 1024);
+    check_exhaustion("h5w8/h5w8 --recovery-leaves 0", 1024);
+}
+
+#[test]
+fn two_level_key_gives_exactly_its_first_sector() {
+    check_exhaustion("h5w8/h5w8", 896);
 }
 
 /// Both signers race for more leaves than the key has.

@@ -37,6 +37,7 @@ pub fn check_key_request(
     check_name("key", &spec.name)?;
     check_rate("max_rate", spec.max_rate)?;
     check_key_policy(create_key_policy(spec), spec.params)?;
+    create_sectors(state, spec)?;
     match state.find_key(&spec.name) {
         Ok(index) if state.get_key(index).identity.operation_id == operation_id => Ok(false),
         _ if state.may_have_lost_outcome(operation_id)
@@ -149,13 +150,10 @@ pub(super) fn decide_key_creation(
         };
         let event = AdminEvent::CreateKey(new_key);
         refusals.record_new_rights(entry.get_state(), &event);
-        let state = entry.get_state();
-        let (key_index, has_sectors) =
-            (KeyIndex(state.keys.len() as u32), state.header.has_version_5());
-        let sectors = Sectors::for_new_key(spec.params, state.get_generation(), None)
-            .expect("check_key_request has checked recovery_leaves");
+        let key_index = KeyIndex(entry.get_state().keys.len() as u32);
+        let sectors = create_sectors(entry.get_state(), spec).expect("the request was checked");
         entry.decide_change(*operation_id, Some(token_hash), (event, description));
-        if has_sectors {
+        if let Some(sectors) = sectors {
             entry.decide(Decision::SetSectors(vec![(key_index, SectorState::Accepted(sectors))]));
         }
     }
@@ -346,6 +344,18 @@ fn find_user_team(state: &LedgerState, name: &str) -> Result<TeamId, Refusal> {
         }
         team_id => Ok(team_id),
     }
+}
+
+/// Returns `None` before cluster version 5. The upgrade then gives the key its sectors.
+fn create_sectors(state: &LedgerState, spec: &KeySpec) -> Result<Option<Sectors>, Refusal> {
+    let result = match (state.header.has_version_5(), spec.recovery_leaves) {
+        (true, count) => Sectors::for_new_key(spec.params, state.get_generation(), count).map(Some),
+        (false, Some(_)) => {
+            Err("recovery_leaves needs cluster version 5; finish the upgrade".into())
+        }
+        (false, None) => Ok(None),
+    };
+    result.map_err(Refusal::InvalidRequest)
 }
 
 fn create_key_policy(spec: &KeySpec) -> KeyPolicy {
