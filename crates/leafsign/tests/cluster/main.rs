@@ -1,5 +1,6 @@
 //! Tests that run the `leafsign` binary as real processes on loopback.
 
+mod advice;
 mod api;
 mod api_connections;
 mod api_fairness;
