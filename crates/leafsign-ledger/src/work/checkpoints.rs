@@ -128,8 +128,16 @@ impl Applier {
         caller: Caller,
         base: Option<Mark>,
     ) -> Result<Job, ReplicaError> {
-        let contains_base = base.map_or(Ok(Some(true)), |base| self.contains(&base))? == Some(true);
         let generation = self.generation;
+        let contains_base = match base.map_or(Ok(Some(true)), |base| self.contains(&base)) {
+            // The caller asks again, until the record is repaired or has a placeholder.
+            Err(error @ StorageError::DamagedRecord { .. }) => {
+                let result = Err(OperatorError::Unavailable(error.to_string()));
+                let answer = JobOutput::Answer { generation, caller, result };
+                return Ok(Job::new(JobQueueKind::Export, move |_| Ok(answer)));
+            }
+            result => result? == Some(true),
+        };
         Ok(Job::new(JobQueueKind::Export, move |context| {
             let file = context.checkpoint_file.lock();
             let checkpoint = file.checkpoint.clone().filter(|_| file.generation == generation);

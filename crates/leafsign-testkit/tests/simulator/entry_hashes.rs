@@ -65,7 +65,7 @@ fn backs_up_again_although_the_hash_of_the_last_backup_s_mark_is_lost() {
             assert!(world.now_ms < deadline_ms, "no backup follows one whose mark is lost");
             world.run_for(1000)?;
         }
-        restore_backup(world, 1)?;
+        restore_backup(world, 2)?;
         sign(world, MAIN_KEY)
     });
 }

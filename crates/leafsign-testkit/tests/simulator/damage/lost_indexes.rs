@@ -68,7 +68,7 @@ fn catches_up_and_restores_a_backup_past_a_record_that_is_lost_with_its_index() 
         }
         assert_old_key_waits(world, &requests)?;
         take_backup(world)?;
-        restore_backup(world, 0)?;
+        restore_backup(world, 1)?;
         world.run_for(5000)?;
         assert_signed(world, &later)?;
         assert_old_key_waits(world, &requests)

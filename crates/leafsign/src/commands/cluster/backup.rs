@@ -194,7 +194,8 @@ impl BackupJob<'_> {
         if let Some(base) = base.filter(|_| !checkpoint.contains_base) {
             return Err(BackupError::Fatal(anyhow!(
                 "the backup {} ends at {}, which this ledger's history lacks: it is from another \
-                 cluster, or from before a restore. It is unchanged; use a new --output-directory",
+                 cluster, or from before a restore, or every replica has lost the hash of that entry. \
+                 It is unchanged; use a new --output-directory",
                 self.location,
                 base.position
             )));

@@ -81,7 +81,6 @@ fn signs_after_the_loss_of_a_record_and_its_index() {
     let (_, advice) = status.split_once("--byte-count ").unwrap();
     let byte_count: u64 = advice.split('`').next().unwrap().parse().unwrap();
     let accept = |count| format!("leafsign cluster accept-lost-records --byte-count {count}");
-    recorded.wait_for_status("degraded", "unreachable");
     wait_until("the leader misses the follower", || {
         let statuses = Vec::from_iter(fixture.cluster.get_statuses().into_iter().flatten());
         statuses.iter().all(|status| !status.missing_replicas.is_empty()).then_some(())
