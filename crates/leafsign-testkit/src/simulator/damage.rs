@@ -5,6 +5,7 @@ use leafsign_ledger::storage::{Archive, FileSystem, Record, StorageError, parse_
 use leafsign_protocol::operator::OperatorRequest;
 use leafsign_protocol::{Mark, Slot};
 
+use super::fault_kinds::RecordLoss;
 use super::network::NodeId;
 use super::report::Violation;
 use super::world::World;
@@ -36,6 +37,62 @@ impl World {
             self.record_damaged_file(file_prefix);
         }
         Ok(is_found)
+    }
+
+    /// Chooses the records from the intact start of one running replica's archive.
+    pub(super) fn lose_records(&mut self, loss: &RecordLoss) -> Result<(), StorageError> {
+        let mut replicas = self.replicas.values().filter(|replica| !replica.truth.is_disk_failing);
+        let Some((disk, process)) = replicas.find_map(|it| Some((&it.disk, it.process.as_ref()?)))
+        else {
+            return Ok(());
+        };
+        // A read through the archive would report the damage that it meets to the replica.
+        let segment_len = process.workers.applier.get_archive().get_segment_len();
+        let mut bytes = Vec::new();
+        for number in 0.. {
+            let Some(file) = disk.open_file(&Archive::format_segment_name(number))? else { break };
+            bytes.extend(file.read_all()?.into_iter().skip(SEGMENT_HEADER_LEN as usize));
+        }
+        let is_selected = |record: &Record| match record {
+            Record::Blob { kind, .. } => loss.blob_kind.is_some_and(|it| it as u8 == *kind),
+            record => loss.blob_kind.is_none() && matches!(record, Record::Binding(_)),
+        };
+        let records =
+            parse_records_at(&bytes, 0).flatten().filter(|(_, record)| is_selected(record));
+        let ranges = self.rng.choose_multiple(records.map(|(range, _)| range), loss.max_count);
+        for range in &ranges {
+            let offset = self.rng.usize(range.clone()) as u64;
+            tracing::warn!(?range, "damaging a record");
+            let name = Archive::format_segment_name(offset / segment_len);
+            self.flip_file_bits(&loss.slots, &name, SEGMENT_HEADER_LEN + offset % segment_len)?;
+            self.checker.count_event("lost_records");
+        }
+        if loss.loses_indexes && !ranges.is_empty() {
+            self.flip_file_bits(&loss.slots, "archive-index", 0)?;
+        }
+        Ok(())
+    }
+
+    /// Flips a bit at `position` of each file of `slots` that starts with `prefix`, and is long enough.
+    fn flip_file_bits(
+        &mut self,
+        slots: &[Slot],
+        prefix: &str,
+        position: u64,
+    ) -> Result<(), StorageError> {
+        self.record_damaged_file(prefix);
+        for &slot in slots {
+            let replica = self.get_replica(NodeId::Replica(slot));
+            if replica.truth.is_disk_failing {
+                continue;
+            }
+            for name in replica.disk.list_files()?.iter().filter(|name| name.starts_with(prefix)) {
+                let file = replica.disk.open_file(name)?.expect("the file was just listed");
+                replica.truth.is_corrupted |=
+                    position < file.get_len()? && replica.disk.flip_bit(name, 8 * position);
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn record_damaged_file(&mut self, name: &str) {

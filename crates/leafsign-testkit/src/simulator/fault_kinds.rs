@@ -76,6 +76,8 @@ pub enum Fault {
         /// Whether the replicas then lose their block hashes, and index the wrong records.
         rebuilds_indexes: bool,
     },
+    /// Damages the same records of the archive on several replicas.
+    LoseRecords(RecordLoss),
     /// Restarts the nodes on empty disks, and empties the stores among them.
     EraseDisks(Vec<NodeId>),
     DegradeStores {
@@ -255,4 +257,15 @@ impl Fault {
             _ => None,
         }
     }
+}
+
+#[derive(Clone, Debug)]
+pub struct RecordLoss {
+    pub slots: Vec<Slot>,
+    /// `None` selects bindings.
+    pub blob_kind: Option<leafsign_ledger::state::BlobKind>,
+    /// The most records to damage, each chosen at random.
+    pub max_count: usize,
+    /// Whether those replicas also lose their indexes.
+    pub loses_indexes: bool,
 }

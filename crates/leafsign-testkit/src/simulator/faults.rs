@@ -78,6 +78,9 @@ impl World {
             Fault::MisplaceRecords { slots, rebuilds_indexes } => {
                 self.misplace_records_in_prefix(&slots, rebuilds_indexes)
             }
+            Fault::LoseRecords(loss) => {
+                self.lose_records(&loss).expect("a disk without an injected failure can be changed")
+            }
             Fault::EraseDisks(nodes) => nodes.into_iter().for_each(|node| self.erase_disk(node)),
             Fault::DegradeStores { store_indexes, degradation } => {
                 for index in store_indexes {

@@ -57,7 +57,8 @@ use rayon::prelude::*;
 pub use self::call::{ADMIN_TOKEN, Answer, Request};
 pub use self::client_state::CallResult;
 pub use self::fault_kinds::{
-    AlteredState, Copies, CopySource, Damage, Fault, SecondCluster, StalledWorkers, Stop,
+    AlteredState, Copies, CopySource, Damage, Fault, RecordLoss, SecondCluster, StalledWorkers,
+    Stop,
 };
 pub use self::network::{Cut, NodeId, Noise};
 pub use self::report::{Property, Report, SimulationSummary, Violation};

@@ -47,6 +47,7 @@ impl World {
             })?;
             self.run_for(POLL_INTERVAL_MS)?;
             self.repair_stores()?;
+            self.accept_lost_records()?;
             if self.find_seal().is_some() {
                 remedy = self.find_allowed_remedy();
                 if remedy != Remedy::NoOperator {

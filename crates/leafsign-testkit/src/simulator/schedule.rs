@@ -9,8 +9,11 @@ use leafsign_ledger::Policy;
 use leafsign_protocol::Slot;
 use leafsign_protocol::operator::Role;
 
+use leafsign_ledger::state::BlobKind;
+
 use super::fault_kinds::{
-    AlteredState, Copies, CopySource, Damage, Fault, SecondCluster, StalledWorkers, Stop,
+    AlteredState, Copies, CopySource, Damage, Fault, RecordLoss, SecondCluster, StalledWorkers,
+    Stop,
 };
 use super::network::{Cut, NodeId, Noise};
 use super::settings::{Build, Settings, choose};
@@ -100,6 +103,7 @@ const DISK_LOSS_KINDS: &[Kind] = &[
         );
         Some(Fault::DamageFile(schedule.choose_slot(world), damage))
     }),
+    (20, Schedule::generate_record_loss),
     (20, |schedule, world| Some(Fault::EraseDisks(schedule.choose_nodes(world)))),
     (30, |schedule, world| {
         let snapshot = schedule.choose_snapshot(world)?;
@@ -298,6 +302,26 @@ impl Schedule {
             (now_ms + delay_ms, Fault::RestoreDisks { nodes, snapshot }),
         ]);
         None
+    }
+
+    /// Most losses matter only after a restart, which empties the caches and the indexes in memory.
+    fn generate_record_loss(&mut self, world: &World) -> Option<Fault> {
+        use BlobKind::{Certificate, EntryHashes, Leaves, Summary, Trees};
+        let blob_kinds = [Certificate, Certificate, Summary, Leaves, Trees, EntryHashes];
+        let slots =
+            if self.rng.u8(..4) == 0 { self.choose_slots(world) } else { world.list_slots() };
+        let nodes = match self.rng.bool() {
+            true => slots.iter().copied().map(NodeId::Replica).collect(),
+            false => self.choose_signers(world),
+        };
+        let restart = self.generate_stop(nodes);
+        self.queued_faults.push((world.now_ms + self.rng.u64(..2000), restart));
+        Some(Fault::LoseRecords(RecordLoss {
+            slots,
+            blob_kind: (self.rng.u8(..3) > 0).then(|| choose(&mut self.rng, &blob_kinds)),
+            max_count: choose(&mut self.rng, &[1, 1, 4]),
+            loses_indexes: self.rng.u8(..3) == 0,
+        }))
     }
 
     fn generate_stop(&mut self, nodes: Vec<NodeId>) -> Fault {

@@ -57,6 +57,7 @@ fn keeps_the_promises_under_random_faults() {
         "identical_retries",
         "interrupted_generations",
         "keys_without_sectors",
+        "lost_records",
         "misplaced_prefix_records",
         "raised_versions",
         "refills",

@@ -66,7 +66,9 @@ fn signs_after_the_loss_of_a_record_and_its_index() {
     fixture.run_shell("leafsign sign --key newer message");
     recorded.assert_retries_match(1);
     for request_id in ["lost-request", "new-request"] {
-        let error = fixture.sign_on(0, request_id).unwrap_err().to_string();
+        let reply = fixture.post_message(0, "key", request_id, request_id.as_bytes());
+        assert_eq!(reply.status, 503);
+        let error = String::from_utf8_lossy(&reply.body);
         assert!(error.contains("is damaged on every running replica"), "{error}");
     }
 
