@@ -5,7 +5,7 @@
 
 use leafsign_protocol::Priority;
 
-use super::marks::{Marks, Relation};
+use super::marks::{MarkLookupResult, Marks};
 use super::messages::{AnsweredMark, DiskReport, PeerMessage};
 use super::{Action, Phase, Replica};
 use crate::consensus::Log;
@@ -26,7 +26,7 @@ impl Replica {
         });
         let mut suspicion = None;
         for mark in marks {
-            if self.marks.classify(self.raft.get_log(), &mark) == Relation::Missing {
+            if self.marks.classify(self.raft.get_log(), &mark) == MarkLookupResult::Missing {
                 suspicion.get_or_insert(Seal::MissingMark(mark));
             }
         }
@@ -35,8 +35,8 @@ impl Replica {
             let Some(kept) = report.kept else { continue };
             let Some(is_replaced) = self.is_history_replaced(&header, report) else { continue };
             match self.marks.classify(self.raft.get_log(), &kept) {
-                Relation::Contained | Relation::Pending => {}
-                Relation::Missing if !is_replaced => {
+                MarkLookupResult::Contained | MarkLookupResult::Pending => {}
+                MarkLookupResult::Missing if !is_replaced => {
                     disputing_ids.extend(
                         (kept.position.ballot() <= self.raft.get_vote()).then_some(report.id),
                     );
@@ -103,8 +103,8 @@ fn is_other_history_sealed(
 ) -> Option<bool> {
     match seal {
         Some(Seal::MissingMark(mark)) => match marks.classify(log, &mark) {
-            Relation::Pending => None,
-            relation => Some(relation != Relation::Missing),
+            MarkLookupResult::Pending => None,
+            relation => Some(relation != MarkLookupResult::Missing),
         },
         Some(Seal::HigherOwner(epoch)) => Some(epoch <= header.epoch),
         Some(Seal::HigherBallot(ballot)) => Some(ballot <= log.get_last_ballot()),

@@ -10,7 +10,7 @@ use crate::consensus::Log;
 const MAX_CHECKED_COUNT: usize = 16_384;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum Relation {
+pub enum MarkLookupResult {
     /// It is applied, or in the log.
     Contained,
     Missing,
@@ -23,18 +23,18 @@ pub enum Relation {
 /// The results for marks that are older than the log in memory.
 #[derive(Clone, Debug, Default)]
 pub struct Marks {
-    checked: BTreeMap<Mark, Relation>,
+    checked: BTreeMap<Mark, MarkLookupResult>,
     requests: Vec<Mark>,
 }
 
 impl Marks {
-    pub fn classify(&mut self, log: &Log, mark: &Mark) -> Relation {
+    pub fn classify(&mut self, log: &Log, mark: &Mark) -> MarkLookupResult {
         match log.contains(mark) {
-            Some(true) => Relation::Contained,
-            Some(false) => Relation::Missing,
+            Some(true) => MarkLookupResult::Contained,
+            Some(false) => MarkLookupResult::Missing,
             None => *self.checked.entry(*mark).or_insert_with(|| {
                 self.requests.push(*mark);
-                Relation::Pending
+                MarkLookupResult::Pending
             }),
         }
     }
@@ -45,14 +45,14 @@ impl Marks {
 
     pub fn record_result(&mut self, mark: Mark, is_contained: Option<bool>) {
         if self.checked.len() > MAX_CHECKED_COUNT {
-            self.checked.retain(|_, relation| *relation == Relation::Pending);
+            self.checked.retain(|_, relation| *relation == MarkLookupResult::Pending);
         }
         // The result of a request from before the state was replaced has no entry.
         if let Some(relation) = self.checked.get_mut(&mark) {
             *relation = match is_contained {
-                Some(true) => Relation::Contained,
-                Some(false) => Relation::Missing,
-                None => Relation::Unknown,
+                Some(true) => MarkLookupResult::Contained,
+                Some(false) => MarkLookupResult::Missing,
+                None => MarkLookupResult::Unknown,
             };
         }
     }

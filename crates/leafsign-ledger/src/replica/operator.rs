@@ -10,7 +10,7 @@ use leafsign_protocol::signer::Readiness;
 use leafsign_protocol::{Address, Appended, Epoch, Priority, RELEASE, encode};
 
 use super::leader::{REMOVED_STORES_LOST, REVOKED_CERTIFICATE, UNFINISHED_UPGRADE};
-use super::marks::Relation;
+use super::marks::MarkLookupResult;
 use super::messages::{PeerMessage, Request};
 use super::recovery::{MigrationRequest, Recovery};
 use super::requests::Proposer;
@@ -100,7 +100,7 @@ impl Replica {
             OperatorRequest::RecordBackup { checkpoint, wall_time_ms } => {
                 let request =
                     Request::RecordBackup { index: checkpoint.position.index, wall_time_ms };
-                self.marks.classify(self.raft.get_log(), &checkpoint) == Relation::Contained
+                self.marks.classify(self.raft.get_log(), &checkpoint) == MarkLookupResult::Contained
                     && self.propose_for(caller, request)
             }
             request @ (OperatorRequest::RefillStores { .. }

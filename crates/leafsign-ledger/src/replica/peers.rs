@@ -78,7 +78,8 @@ impl Peers {
 
     /// Returns the peers that answer, and whose clock agrees.
     pub fn list_answering(&self, now: Duration) -> impl Iterator<Item = &Peer> + Clone {
-        self.list_known().filter(move |peer| peer.is_heard(now) && peer.clock_offset_ms.is_none())
+        self.list_known()
+            .filter(move |peer| peer.has_recent_contact(now) && peer.clock_offset_ms.is_none())
     }
 
     pub fn list_statuses(&self, now: Duration) -> impl Iterator<Item = &PeerStatus> + Clone {
@@ -87,8 +88,9 @@ impl Peers {
 
     /// Returns the peers that are heard, and ignored for the time in their frames, by their `is_delayed`.
     pub fn list_ignored_slots(&self, now: Duration, is_delayed: bool) -> Vec<Slot> {
-        let ignored =
-            self.list_known().filter(|peer| peer.is_heard(now) && peer.clock_offset_ms.is_some());
+        let ignored = self
+            .list_known()
+            .filter(|peer| peer.has_recent_contact(now) && peer.clock_offset_ms.is_some());
         ignored.filter(|peer| peer.is_delayed == is_delayed).map(Peer::get_slot).collect()
     }
 
@@ -214,8 +216,9 @@ impl Peers {
             // Keeping the highest counter is what lets a reverted peer notice.
             let is_old = peer.report.status.disk.id == id && peer.report.counter >= report.counter;
             // A clone with a wrong clock must not hide its original.
-            let is_clone =
-                clock_offset_ms.is_some() && peer.clock_offset_ms.is_none() && peer.is_heard(now);
+            let is_clone = clock_offset_ms.is_some()
+                && peer.clock_offset_ms.is_none()
+                && peer.has_recent_contact(now);
             is_old || is_clone
         }) {
             return ReportOutcome { is_new: false, has_unsent_echo };
@@ -318,7 +321,7 @@ impl Peer {
         recent_us.zip(self.round_trip_us).map_or(0, |(recent_us, min_us)| recent_us - min_us)
     }
 
-    pub fn is_heard(&self, now: Duration) -> bool {
+    pub fn has_recent_contact(&self, now: Duration) -> bool {
         now < self.heard_at + NODE_TIMEOUT
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use leafsign_protocol::operator::{OperatorError, OperatorReply, RecoveryPlan};
 use leafsign_protocol::{Epoch, Slot};
 
-use super::marks::Relation;
+use super::marks::MarkLookupResult;
 use super::messages::{DiskReport, HeadAccess, PeerStatus};
 use super::recovery::{
     ColdStart, ColdStartContext, ColdStartEvent, Diagnosis, GroupView, MigrationRequest, NewEpoch,
@@ -425,10 +425,12 @@ impl Replica {
         let mut commit_count = self.raft.get_commit_count();
         for mark in marks.iter().copied() {
             match self.marks.classify(self.raft.get_log(), &mark) {
-                Relation::Pending => return None,
-                Relation::Unknown => {}
-                Relation::Contained => commit_count = commit_count.max(mark.position.index + 1),
-                Relation::Missing => {
+                MarkLookupResult::Pending => return None,
+                MarkLookupResult::Unknown => {}
+                MarkLookupResult::Contained => {
+                    commit_count = commit_count.max(mark.position.index + 1)
+                }
+                MarkLookupResult::Missing => {
                     lost_marks.push(mark);
                     loss = loss
                         .or((!is_superseded(mark.epoch()))
@@ -445,7 +447,7 @@ impl Replica {
         let has_comparable_heads =
             header.has_heads() && highest_commit.is_some_and(|it| it.term.epoch == log_epoch);
         let last = self.raft.get_log().get_last().map(|mark| mark.position);
-        let mut heard_peers = self.peers.list_known().filter(|peer| peer.is_heard(now));
+        let mut heard_peers = self.peers.list_known().filter(|peer| peer.has_recent_contact(now));
         let higher_peer = heard_peers.find(|peer| peer.get_status().disk.last > last);
         Some(NodeReport {
             higher_replica: higher_peer.map(|peer| peer.get_slot()),

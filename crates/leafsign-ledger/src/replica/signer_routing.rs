@@ -12,7 +12,7 @@ use leafsign_protocol::signer::{
 use leafsign_protocol::{Address, Appended, ConnectionId, Mark, Priority, encode};
 
 use super::backlog::convert_to_millis;
-use super::marks::Relation;
+use super::marks::MarkLookupResult;
 use super::messages::{Proposal, Request};
 use super::requests::{PendingProposal, Proposer, compute_shortcut_counter};
 use super::signer_evidence::CheckedEvidence;
@@ -173,18 +173,19 @@ impl Replica {
             Some(mark) if !self.summary.header.supersedes(mark.epoch()) => {
                 self.marks.classify(log, &mark)
             }
-            _ => Relation::Contained,
+            _ => MarkLookupResult::Contained,
         };
         // Raising the signer's mark would erase the evidence that this history lacks it.
-        let is_mark_known = matches!(relation, Relation::Contained | Relation::Unknown);
+        let is_mark_known =
+            matches!(relation, MarkLookupResult::Contained | MarkLookupResult::Unknown);
         // A follower may merely lag behind a later mark.
-        let is_mark_missing = relation == Relation::Missing
+        let is_mark_missing = relation == MarkLookupResult::Missing
             && (self.raft.is_leader() || evidence.mark <= self.summary.mark);
         let (readiness, has_missing_mark) = match (self.get_readiness(), ignored_mark) {
             (Readiness::Ready, Some(mark)) if is_mark_missing => {
                 (describe_missing_mark(mark), true)
             }
-            (Readiness::Ready, Some(_)) if relation == Relation::Pending => {
+            (Readiness::Ready, Some(_)) if relation == MarkLookupResult::Pending => {
                 (Readiness::NotReady, false)
             }
             (readiness, _) => (readiness, false),

@@ -27,7 +27,8 @@ impl Replica {
         let ready = self.peers.list_statuses(now).chain([&own]).filter(|status| status.is_ready);
         let mut voting_replicas: Vec<_> = ready.map(|status| status.disk.id.slot).collect();
         voting_replicas.sort_unstable();
-        let heard = self.peers.list_known().filter(|peer| peer.is_heard(now) && !peer.is_delayed);
+        let heard =
+            self.peers.list_known().filter(|peer| peer.has_recent_contact(now) && !peer.is_delayed);
         let acknowledged =
             own.find_owned_head().and_then(|head| head.mark).filter(|_| self.raft.is_confirmed());
         let mut head = self.stores.get_head_status();
@@ -185,7 +186,7 @@ impl Replica {
             is_ledger_full: self.is_ledger_full(),
             last_refused_index: refusals.fold(self.summary.header.last_refused_index, Option::max),
             common_version: self.find_common_version(),
-            settled_slots: self.list_settled_slots(),
+            settled_slots: self.list_voters_with_placed_head(),
         }
     }
 

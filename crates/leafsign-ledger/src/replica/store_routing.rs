@@ -95,7 +95,7 @@ impl Replica {
     }
 
     /// Returns the slots that vote with a head in the store where it belongs.
-    pub(super) fn list_settled_slots(&self) -> Vec<Slot> {
+    pub(super) fn list_voters_with_placed_head(&self) -> Vec<Slot> {
         let own = self.get_peer_status();
         let statuses = self.peers.list_statuses(self.now.monotonic).chain([&own]);
         let layout = self.summary.placement.as_ref().and_then(|it| it.find_head_layout());

@@ -92,7 +92,6 @@ use crate::reservations::{RecordedKey, RecordedSectors, StoreCommandState, Store
 pub const CLUSTER_VERSION: u32 = 5;
 /// The lowest version at which a replica leads or answers. Older data needs a migration.
 pub const MIN_CLUSTER_VERSION: u32 = 4;
-pub const EXTENSION_4_VERSION: u32 = MIN_CLUSTER_VERSION;
 /// The first version with heads.
 pub const HEADS_VERSION: u32 = 3;
 /// The version of a state that release 0.1.0 wrote, and that no epoch has continued yet.

@@ -11,7 +11,7 @@ use super::report::StoresReport;
 use crate::ReplicaConfig;
 use crate::consensus::Log;
 use crate::migration::fence::{FenceReport, StoreFence};
-use crate::replica::marks::{Marks, Relation};
+use crate::replica::marks::{MarkLookupResult, Marks};
 use crate::replica::seal_cause::Loss;
 use crate::reservations::{Objects, StorePlacement};
 use crate::state::LedgerState;
@@ -115,9 +115,11 @@ pub fn find_named_loss(
         let mark = record.mark.map(|recorded| recorded.mark);
         if let Some(mark) = mark.filter(|mark| !header.supersedes(mark.epoch())) {
             match marks.classify(log, &mark) {
-                Relation::Pending => return None,
-                Relation::Missing => loss = loss.or(Some(Loss::MissingEntry(mark.position))),
-                Relation::Contained | Relation::Unknown => {}
+                MarkLookupResult::Pending => return None,
+                MarkLookupResult::Missing => {
+                    loss = loss.or(Some(Loss::MissingEntry(mark.position)))
+                }
+                MarkLookupResult::Contained | MarkLookupResult::Unknown => {}
             }
         }
         let later_term = record.term.filter(|term| {
