@@ -1,5 +1,8 @@
 # Valid records in the wrong place hid bindings
 
+Release 0.5.0 replaced the search for duplicates and the combination of copies with [one verification of the old records](archive-verification.md), which closed this entry's open cases.
+The anchors, the span checksums and the checks of trees remain.
+
 Model-made tests of release 0.3.0's storage found two cases on real processes.
 
 | how it showed | cause |

@@ -70,6 +70,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: No peer has supplied a damaged record of the archive of {{ $labels.instance }}.
+      - alert: LeafsignArchiveUnverified
+        expr: min by (job, cluster) (leafsign_ledger_archive_unverified) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No replica has verified its old records, so the keys that have some do not sign.
       - alert: LeafsignDiskFilling
         expr: predict_linear(leafsign_ledger_disk_available_bytes[1h], 24 * 3600) < 0
         for: 10m

@@ -273,6 +273,18 @@ tests:
               summary: No peer has supplied a damaged record of the archive of a.
   - interval: 1m
     input_series:
+      - { series: 'leafsign_ledger_archive_unverified{instance="a"}', values: 1x40 }
+      - { series: 'leafsign_ledger_archive_unverified{instance="b"}', values: 0x10 1x30 }
+    alert_rule_test:
+      - { alertname: LeafsignArchiveUnverified, eval_time: 10m }
+      - alertname: LeafsignArchiveUnverified
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: No replica has verified its old records, so the keys that have some do not sign.
+  - interval: 1m
+    input_series:
       - { series: 'leafsign_ledger_last_refused_index{instance="a"}', values: 7x10 90x90 }
     alert_rule_test:
       - { alertname: LeafsignDecisionRefused, eval_time: 10m }

@@ -96,6 +96,13 @@ pub fn render_metrics(metrics: &Metrics, host: &SystemHost, credentials: &Creden
     }
     let is_damaged = status.damaged_archive_offset.is_some();
     add_gauge("archive_damaged", "1 while a record waits for a peer's copy", is_damaged.into());
+    let is_unverified =
+        status.archive_verification.0.as_ref().is_some_and(|it| !it.is_copy_verified);
+    add_gauge(
+        "archive_unverified",
+        "1 while the records from before release 0.4.0 are unverified",
+        is_unverified.into(),
+    );
     if let Some(space) = status.disk_space {
         let available_bytes = space.free_bytes.saturating_sub(space.min_free_bytes);
         add_gauge("disk_available_bytes", "Free space above min_free_bytes", available_bytes);

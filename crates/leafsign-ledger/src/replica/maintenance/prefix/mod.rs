@@ -10,6 +10,8 @@
 //! Nothing is overwritten with a candidate's blocks before that candidate is logged.
 
 mod agreement;
+mod comparison;
+mod downloads;
 #[cfg(test)]
 mod tests;
 
@@ -18,14 +20,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leafsign_protocol::Slot;
-use leafsign_protocol::operator::{ArchiveVerification, OperatorReply, OperatorReplyFrame};
+use leafsign_protocol::operator::ArchiveVerification;
 use serde::{Deserialize, Serialize};
 
-use self::agreement::{Candidate, ReportedCopy, list_candidates};
-use crate::consensus::is_majority;
+use self::agreement::Candidate;
+use self::downloads::{Download, PendingRequest};
 use crate::state::{PrefixAnchor, PrefixAnchoring};
 use crate::storage::{BlockHashes, BlockLayout, IndexCheck, InstalledHashes};
-use crate::timing::STEP_TIMEOUT;
 use crate::work::{PrefixResult, PrefixSummary, PrefixTask};
 
 type Digest = [u8; 32];
@@ -34,10 +35,6 @@ type Digest = [u8; 32];
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// Requests wait for a verification during this time from its start. Later ones get 503.
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(2);
-/// Bytes of hashes in one reply.
-const MAX_REPLY_LEN: usize = 1 << 20;
-/// A replica whose copy differs in more bytes leaves a candidate's check to its peers.
-const MAX_SUBSTITUTES_LEN: u64 = 256 << 20;
 
 /// A replica's copy of the prefix, once it has a verdict.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
@@ -114,19 +111,6 @@ struct Verdict {
     result: Result<(), String>,
     /// A read error can be temporary, and a repair can follow. The result counts until the next one.
     needs_repetition: bool,
-}
-
-#[derive(Clone, Debug)]
-enum Download {
-    Partial(Vec<u8>),
-    Complete(BlockHashes),
-}
-
-#[derive(Clone, Copy, Debug)]
-struct PendingRequest {
-    sequence: u64,
-    request: PrefixRequest,
-    deadline: Duration,
 }
 
 /// What the reports and the checks so far show.
@@ -230,13 +214,6 @@ impl PrefixVerification {
         Some(PrefixAnchoring { replaced: anchor, digest, accepted_failure: Some(cause) })
     }
 
-    /// Returns the reply to a peer's [`PrefixRequest::Hashes`].
-    pub fn read_hashes(&self, digest: &Digest, position: u64) -> Option<Bytes> {
-        let bytes = self.find_hashes(digest)?.as_bytes();
-        let start = usize::try_from(position).ok().filter(|start| *start < bytes.len())?;
-        Some(bytes.slice(start..bytes.len().min(start + MAX_REPLY_LEN)))
-    }
-
     pub fn poll(&mut self, now: Duration, view: &PrefixView) -> Vec<PrefixEvent> {
         self.request.take_if(|pending| now >= pending.deadline);
         let (mut events, mut need) = (Vec::new(), None);
@@ -292,22 +269,6 @@ impl PrefixVerification {
         }
     }
 
-    pub fn awaits_reply(&self, frame: &OperatorReplyFrame) -> bool {
-        self.request.is_some_and(|pending| pending.sequence == frame.sequence)
-    }
-
-    pub fn handle_reply(&mut self, now: Duration, frame: OperatorReplyFrame) {
-        let Some(PendingRequest { request, .. }) = self.request.take() else { return };
-        let Ok(OperatorReply::Chunk(bytes)) = frame.result else {
-            self.next_request_at = now + RETRY_INTERVAL;
-            return;
-        };
-        match request {
-            PrefixRequest::Hashes { digest, position } => self.add_hashes(digest, position, &bytes),
-            PrefixRequest::Blocks { offset } => self.add_substitutes(now, offset, &bytes),
-        }
-    }
-
     fn is_anchor_installed(&self, anchor: Option<PrefixAnchor>) -> bool {
         self.installed.as_ref().is_some_and(|InstalledHashes { hashes, is_accepted, .. }| {
             anchor == Some(PrefixAnchor { digest: hashes.get_digest(), is_accepted: *is_accepted })
@@ -354,216 +315,6 @@ impl PrefixVerification {
 
     fn needs_check(&self, hashes: &BlockHashes) -> bool {
         self.verdicts.get(&hashes.get_digest()).is_none_or(|verdict| verdict.needs_repetition)
-    }
-
-    fn update_outcome(&mut self, view: &PrefixView) -> Option<Need> {
-        self.outcome = Outcome::Pending;
-        if !view.can_agree {
-            return None;
-        }
-        let peer_reports = view.peers.iter().map(|(_, report)| *report);
-        let reports = Vec::from_iter(peer_reports.chain([self.get_report()]));
-        let is_reported = |digest: &Digest| reports.iter().flatten().any(|it| it.digest == *digest);
-        self.downloads.retain(|digest, _| {
-            is_reported(digest) || view.anchor.is_some_and(|anchor| anchor.digest == *digest)
-        });
-        let Some(PrefixAnchor { digest: logged_digest, .. }) = view.anchor else {
-            return self.compare_copies(&reports, view.replica_count);
-        };
-        if self.find_hashes(&logged_digest).is_some() {
-            return None;
-        }
-        if is_reported(&logged_digest) {
-            return Some(Need::Hashes(logged_digest));
-        }
-        // A combination of the copies may still have the logged digest.
-        let need = self.compare_copies(&reports, view.replica_count);
-        self.outcome = match self.outcome {
-            Outcome::Proven(digest) | Outcome::Unproven { digest, .. }
-                if self.find_hashes(&logged_digest).is_none() =>
-            {
-                let cause = "no running replica has the copy that was verified earlier".into();
-                Outcome::Unproven { digest, cause }
-            }
-            _ => Outcome::Pending,
-        };
-        need
-    }
-
-    /// Sets the outcome from the `reports` of the answering replicas.
-    fn compare_copies(
-        &mut self,
-        reports: &[Option<PrefixReport>],
-        replica_count: u8,
-    ) -> Option<Need> {
-        let is_verified_by_report =
-            |digest| reports.contains(&Some(PrefixReport { digest, is_verified: true }));
-        let count_copies =
-            |digest| reports.iter().flatten().filter(|it| it.digest == digest).count();
-        let mut digests = reports.iter().flatten().map(|report| report.digest);
-        if let Some(digest) = digests.find(|digest| {
-            is_verified_by_report(*digest) && is_majority(count_copies(*digest), replica_count)
-        }) {
-            self.outcome = Outcome::Proven(digest);
-            return None;
-        }
-        let reports = reports.iter().copied().collect::<Option<Vec<_>>>()?;
-        if !is_majority(reports.len(), replica_count) {
-            return None;
-        }
-        if self.candidates.as_ref().is_none_or(|(combined, _)| *combined != reports) {
-            let mut copies = Vec::new();
-            for PrefixReport { digest, is_verified } in &reports {
-                let Some(hashes) = self.find_hashes(digest) else {
-                    return Some(Need::Hashes(*digest));
-                };
-                copies.push(ReportedCopy { hashes, is_verified: *is_verified });
-            }
-            let candidates = list_candidates(&copies);
-            self.candidates = Some((reports.clone(), candidates));
-        }
-        let (_, candidates) = self.candidates.as_ref().expect("the copies are combined");
-        let mut need = None;
-        for Candidate { hashes, is_ambiguous } in candidates {
-            let digest = hashes.get_digest();
-            let result = match self.verdicts.get(&digest) {
-                _ if is_verified_by_report(digest) => Ok(()),
-                Some(verdict) => verdict.result.clone(),
-                None => {
-                    self.outcome = Outcome::Pending;
-                    return Some(Need::Check(hashes.clone()));
-                }
-            };
-            let cause = match &result {
-                Err(cause) => cause.clone(),
-                // The vote of an absent replica could change a block that no check covers.
-                Ok(()) if reports.len() < usize::from(replica_count) => {
-                    "the running replicas' copies differ, and another replica is absent".into()
-                }
-                Ok(()) if *is_ambiguous => {
-                    "the copies differ in a block that no majority decides".into()
-                }
-                Ok(()) => {
-                    self.outcome = Outcome::Proven(digest);
-                    return None;
-                }
-            };
-            self.outcome = Outcome::Unproven { digest, cause };
-            if result.is_ok() {
-                break;
-            }
-            need = need.or(self.needs_check(hashes).then(|| Need::Check(hashes.clone())));
-        }
-        need
-    }
-
-    /// Returns the blocks in which `candidate` differs from the local copy, and that no peer has sent.
-    fn list_missing_blocks(&mut self, candidate: &BlockHashes) -> Vec<u64> {
-        if self.substitutes.0 != candidate.get_digest() {
-            self.substitutes = (candidate.get_digest(), BTreeMap::new());
-        }
-        let own = self.get_reported_hashes().map_or(&[][..], BlockHashes::as_slice);
-        let differing =
-            (0..).zip(candidate.as_slice().iter().zip(own)).filter(|(_, (new, old))| new != old);
-        differing
-            .map(|(index, _)| index)
-            .filter(|index| !self.substitutes.1.contains_key(index))
-            .collect()
-    }
-
-    fn request_hashes(
-        &mut self,
-        now: Duration,
-        view: &PrefixView,
-        digest: Digest,
-    ) -> Option<PrefixEvent> {
-        let position = match self.downloads.get(&digest) {
-            Some(Download::Partial(bytes)) => bytes.len() as u64,
-            _ => 0,
-        };
-        let request = PrefixRequest::Hashes { digest, position };
-        self.send_request(now, view, request, |_, reported_digest| *reported_digest == digest)
-    }
-
-    fn request_block(
-        &mut self,
-        now: Duration,
-        view: &PrefixView,
-        candidate: &BlockHashes,
-        index: u64,
-    ) -> Option<PrefixEvent> {
-        let range = self.layout.locate_bytes(index..index + 1);
-        if self.substitutes.1.len() as u64 * (range.end - range.start) >= MAX_SUBSTITUTES_LEN {
-            let cause = format!(
-                "over {MAX_SUBSTITUTES_LEN} bytes of this replica's copy differ from its peers'"
-            );
-            self.record_verdict(now, candidate.get_digest(), Err(cause));
-            return None;
-        }
-        let get_hash = |hashes: &BlockHashes| hashes.as_slice()[index as usize];
-        self.send_request(
-            now,
-            view,
-            PrefixRequest::Blocks { offset: range.start },
-            |own, digest| own.find_hashes(digest).map(get_hash) == Some(get_hash(candidate)),
-        )
-    }
-
-    /// Asks the peers in turn whose reported digest passes `is_source`.
-    fn send_request(
-        &mut self,
-        now: Duration,
-        view: &PrefixView,
-        request: PrefixRequest,
-        is_source: impl Fn(&Self, &Digest) -> bool,
-    ) -> Option<PrefixEvent> {
-        if self.request.is_some() || now < self.next_request_at {
-            return None;
-        }
-        let sources =
-            view.peers.iter().filter(|(_, it)| it.is_some_and(|it| is_source(self, &it.digest)));
-        let sources = Vec::from_iter(sources.map(|(slot, _)| *slot));
-        let sequence = self.next_sequence;
-        let peer = sources[sequence.checked_rem(sources.len() as u64)? as usize];
-        self.next_sequence = sequence.wrapping_add(1);
-        self.request = Some(PendingRequest { sequence, request, deadline: now + STEP_TIMEOUT });
-        Some(PrefixEvent::Request { peer, sequence, request })
-    }
-
-    /// A download that lacks its digest starts again.
-    fn add_hashes(&mut self, digest: Digest, position: u64, received: &[u8]) {
-        let mut bytes = match self.downloads.remove(&digest) {
-            Some(Download::Partial(bytes)) => bytes,
-            _ => Vec::new(),
-        };
-        if bytes.len() as u64 == position {
-            bytes.extend(received);
-        }
-        let download = match bytes.len() < self.layout.get_hashes_len() {
-            true => Some(Download::Partial(bytes)),
-            false => BlockHashes::from_bytes(self.layout, bytes.into())
-                .filter(|hashes| hashes.get_digest() == digest)
-                .map(Download::Complete),
-        };
-        self.downloads.extend(download.map(|download| (digest, download)));
-    }
-
-    fn add_substitutes(&mut self, now: Duration, offset: u64, blocks: &[u8]) {
-        let Some(candidate) = self.find_hashes(&self.substitutes.0).cloned() else { return };
-        let missing_indexes = self.list_missing_blocks(&candidate);
-        let first_index = self.layout.locate_blocks(offset..offset + 1).start;
-        for (index, block) in self.layout.split_blocks(first_index, blocks) {
-            if missing_indexes.binary_search(&index).is_ok()
-                && candidate.matches_block(index, block)
-            {
-                self.substitutes.1.insert(index, Bytes::copy_from_slice(block));
-            }
-        }
-        if missing_indexes.contains(&first_index) && !self.substitutes.1.contains_key(&first_index)
-        {
-            let cause = format!("a peer no longer has its block at offset {offset}");
-            self.record_verdict(now, candidate.get_digest(), Err(cause));
-        }
     }
 
     fn schedule_task(&mut self, task: PrefixTask, due_at: Duration, lost_offset: Option<u64>) {

@@ -3,8 +3,10 @@
 //! A check detects a wrong block, except the last one, which stands for the hashes of entries.
 
 use fastrand::Rng;
+use leafsign_protocol::operator::{OperatorReply, OperatorReplyFrame};
 
 use super::*;
+use crate::consensus::is_majority;
 use crate::storage::compute_block_hash;
 
 const BLOCK_COUNT: usize = 4;
