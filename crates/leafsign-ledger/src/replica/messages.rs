@@ -170,6 +170,8 @@ pub struct StatusReport {
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct StatusDetails {
+    /// [`DiskReport::last`] with its hash.
+    pub last_mark: Option<Mark>,
     /// Whether the sender defers the requests of the keys in the archive's unanchored prefix.
     pub is_prefix_unverified: bool,
     pub prefix_report: Option<super::maintenance::PrefixReport>,

@@ -92,6 +92,7 @@ impl Replica {
         {
             report.incarnation.0 = Some(self.create_incarnation_report(slot));
             report.health.0 = Some(health);
+            report.details.0.last_mark = self.find_last_viable_entry();
             report.revocations.0 = self.list_reported_revocations();
             report.details.0.is_prefix_unverified = self.is_prefix_unverified();
             report.details.0.prefix_report = self.prefix.as_ref().and_then(|it| it.get_report());

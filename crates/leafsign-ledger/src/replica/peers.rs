@@ -291,6 +291,14 @@ impl Peer {
         self.report.details.0.prefix_report
     }
 
+    /// Returns whether its disk can have an entry that `log` lacks. Release 0.4.0 reports no hash.
+    pub fn may_hold_other_fork(&self, log: &crate::consensus::Log) -> bool {
+        match self.report.details.0.last_mark {
+            Some(mark) => log.contains(&mark) == Some(false),
+            None => self.report.status.disk.last.is_some(),
+        }
+    }
+
     pub fn find_health(&self) -> Option<HealthReport> {
         self.report.health.0
     }

@@ -451,9 +451,7 @@ impl Replica {
         let higher_peer = heard_peers.find(|peer| peer.get_status().disk.last > last);
         Some(NodeReport {
             higher_replica: higher_peer.map(|peer| peer.get_slot()),
-            forked_replicas: Vec::from_iter(
-                self.raft.list_forked_voters(self.list_current_heads(), header.has_version_4()),
-            ),
+            forked_replicas: self.list_forked_replicas(),
             replica_count: self.config.replica_count,
             timing: self.config.timing,
             slot: self.config.slot,
@@ -470,6 +468,19 @@ impl Replica {
             lost_marks,
             common_version: self.get_answering_version(),
         })
+    }
+
+    /// Returns the voters whose heads have marked another fork that may be committed. A revert can have
+    /// removed that fork from every disk that answers, and a restore then destroys none of its entries.
+    fn list_forked_replicas(&self) -> Vec<Slot> {
+        let (now, log) = (self.now.monotonic, self.raft.get_log());
+        let has_mark_limit = self.summary.header.has_version_4();
+        let mut slots = self.raft.list_forked_voters(self.list_current_heads(), has_mark_limit);
+        if !self.peers.list_answering(now).any(|peer| peer.may_hold_other_fork(log)) {
+            let missing_slots = self.list_missing_replicas();
+            slots.retain(|slot| missing_slots.contains(slot));
+        }
+        Vec::from_iter(slots)
     }
 
     fn set_group_lost(&mut self, is_lost: bool) {

@@ -191,7 +191,7 @@ impl Replica {
     }
 
     /// A recovery starts from the highest log, so the end of a dead fork must not count (H12).
-    fn find_last_viable_entry(&self) -> Option<Mark> {
+    pub(super) fn find_last_viable_entry(&self) -> Option<Mark> {
         let statuses = self.peers.list_known().map(|peer| peer.get_status());
         let answered = self.merge_observed_marks().answered.map(|answered| answered.mark);
         let commits = statuses.filter_map(|status| status.disk.kept).chain(answered);

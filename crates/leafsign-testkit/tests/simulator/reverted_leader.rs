@@ -150,3 +150,27 @@ fn restore_starts_from_the_fork_of_the_followers_if_the_leader_has_marked_anothe
         Ok(())
     });
 }
+
+/// Most heads hold an entry of the lost history, and every disk gets another one at its index.
+#[test]
+fn restores_without_abandoning_a_replica_if_no_disk_holds_the_committed_fork() {
+    assert_passes(&create_fork_settings(true), |world| {
+        choose_home(world, 0)?;
+        keep_signing(world, 1000)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        assert!(try_sign(world, 0, MAIN_KEY, 100)?, "the lost history did not commit");
+        let nodes = world.list_nodes();
+        cut_links(world, nodes.clone(), world.list_stores(), Cut::Drop, 1000);
+        kill(world, nodes.clone(), 60_000);
+        world.run_for(200)?;
+        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 0 });
+        for _ in 0..20 {
+            send_refused_requests(world, 1);
+            world.run_for(20)?;
+        }
+        world.run_for(20_000)?;
+        world.keep_all_replicas(true);
+        recover_restored(world)?;
+        Ok(())
+    });
+}

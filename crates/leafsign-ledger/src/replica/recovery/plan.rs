@@ -104,9 +104,9 @@ pub enum RecoveryError {
     )]
     MissingReplicas(String),
     #[error(
-        "{0} has marked another fork of a reverted leader's log, and a replica that does not answer may hold that \
-         fork's committed entries. Start the missing replicas, or repair their stores. Only if those are lost \
-         permanently, add --abandon-replica {0}, which destroys that fork"
+        "{0} has marked another fork of a reverted leader's log, which may be committed, and which another \
+         replica's disk may hold. Start any missing replica, and repair its store. Only if that is impossible, \
+         add --abandon-replica {0}, which destroys that fork"
     )]
     UndecidedFork(String),
     #[error(
