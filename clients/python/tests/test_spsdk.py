@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from conftest import count_spent_leaves, create_key, run_json
 
-KEY_OPTIONS = ("--params", "h5w8")
+KEY_OPTIONS = ("--profile", "nxp-ahab", "--params", "h5w8")
 
 
 def run_nxpimage(directory: Path, arguments: str) -> subprocess.CompletedProcess[str]:
@@ -20,7 +20,7 @@ def run_nxpimage(directory: Path, arguments: str) -> subprocess.CompletedProcess
 
 
 def create_srk_table(directory: Path, key: str, hash_algorithm: str) -> dict[str, object]:
-    run_json("key", "public", key, "--format", "lms", "--output", str(directory / "srk.pub"))
+    run_json("key", "public", key, "--output", str(directory / "srk.pub"))
     return {"hash_algorithm": hash_algorithm, "srk_array": ["srk.pub"] * 4}
 
 

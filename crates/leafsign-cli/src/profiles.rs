@@ -19,6 +19,8 @@ pub enum ProfileName {
     Caliptra,
     /// One tree, h10w8 with SHA-256
     Mbedtls,
+    /// One tree with SHA-256 or SHA-256/192; h15w8 by default
+    NxpAhab,
 }
 
 impl From<ProfileName> for DeviceProfile {
@@ -27,6 +29,7 @@ impl From<ProfileName> for DeviceProfile {
             ProfileName::Wolfboot => Self::Wolfboot,
             ProfileName::Caliptra => Self::Caliptra,
             ProfileName::Mbedtls => Self::Mbedtls,
+            ProfileName::NxpAhab => Self::NxpAhab,
         }
     }
 }
@@ -46,7 +49,11 @@ impl SignSettings {
         format: Option<SignatureFormat>,
         profile: Option<DeviceProfile>,
     ) -> Self {
-        let default_prehash = (profile == Some(DeviceProfile::Caliptra)).then_some(Prehash::Sha384);
+        let default_prehash = match profile {
+            Some(DeviceProfile::Caliptra) => Some(Prehash::Sha384),
+            Some(DeviceProfile::NxpAhab) => Some(Prehash::Sha256),
+            _ => None,
+        };
         let is_bare_lms = profile.is_some_and(DeviceProfile::is_bare_lms);
         let default_format = if is_bare_lms { SignatureFormat::Lms } else { SignatureFormat::Hss };
         Self {
@@ -109,7 +116,7 @@ pub async fn resolve_key(
 /// Returns whether a key with `public_key` can have a profile that changes those defaults.
 fn can_have_sign_defaults(public_key: &HssPublicKey<'_>) -> bool {
     let is_accepted = |params| {
-        [DeviceProfile::Caliptra, DeviceProfile::Mbedtls]
+        [DeviceProfile::Caliptra, DeviceProfile::Mbedtls, DeviceProfile::NxpAhab]
             .iter()
             .any(|profile| profile.check_params(params).is_ok())
     };
@@ -125,6 +132,9 @@ pub fn format_next_steps(profile: DeviceProfile, key: &str) -> String {
             "caliptra sign --key {key} --role ROLE --ecdsa-signature FILE --output SIGNED BUNDLE"
         ),
         DeviceProfile::Mbedtls => format!("sign --key {key} FILE"),
+        DeviceProfile::NxpAhab => {
+            format!("sign --key {key} FILE    # or in SPSDK, signer: type=leafsign;key={key}")
+        }
     };
     format!("Next:\n  leafsign key public {key} --output {key}.pub\n  leafsign {sign_command}")
 }

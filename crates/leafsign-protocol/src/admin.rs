@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 
 use crate::audit::{AuditPage, AuditQuery};
 use crate::login::{Login, LoginRule};
-use crate::{Appended, DeviceProfile, TokenHash};
+use crate::{Appended, DeviceProfile, Refusal, TokenHash};
 
 /// Every request other than signing. Reads go through the log too, so they are linearizable.
 ///
@@ -91,6 +91,12 @@ impl AdminRequest {
     /// Returns the cluster version from which every replica decodes this request.
     pub fn get_min_cluster_version(&self) -> u32 {
         match self {
+            Self::CreateKey(KeySpec { profile: Some(profile), .. })
+            | Self::UpdateKey { update: KeyUpdate { profile: Some(profile), .. }, .. }
+                if profile.needs_version_5() =>
+            {
+                5
+            }
             Self::CreateKey(spec) if spec.has_added_fields() => 5,
             Self::UpdateKey { update, .. } if update.has_added_fields() => 5,
             _ => 0,
@@ -137,13 +143,27 @@ pub enum AdminReply {
 }
 
 impl AdminReply {
-    /// Resets the fields that a signer of wire version 5 cannot decode.
-    pub fn clear_added_fields(&mut self) {
-        match self {
-            Self::Key(status) => status.clear_added_fields(),
-            Self::Keys(page) => page.keys.iter_mut().for_each(KeyStatus::clear_added_fields),
-            _ => {}
+    /// Removes what a signer of wire version 5 cannot decode. Refuses the status of a single key whose
+    /// profile it lacks, since a client would then sign in the wrong format.
+    pub fn convert_to_wire_version_5(mut self) -> Result<Self, Refusal> {
+        let (keys, is_single_key) = match &mut self {
+            Self::Key(status) => (std::slice::from_mut(&mut **status), true),
+            Self::Keys(page) => (&mut page.keys[..], false),
+            _ => return Ok(self),
+        };
+        for key in keys {
+            key.clear_added_fields();
+            if let Some(profile) = key.profile.take_if(|profile| profile.needs_version_5())
+                && is_single_key
+            {
+                return Err(Refusal::InvalidRequest(format!(
+                    "key {:?} has the profile {}, which this signer's release lacks; upgrade the signer",
+                    key.name,
+                    profile.as_str()
+                )));
+            }
         }
+        Ok(self)
     }
 }
 

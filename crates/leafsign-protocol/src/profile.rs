@@ -22,6 +22,9 @@ pub enum DeviceProfile {
     Wolfboot,
     Caliptra,
     Mbedtls,
+    /// Since cluster version 5.
+    #[serde(rename = "nxp-ahab")]
+    NxpAhab,
 }
 
 impl DeviceProfile {
@@ -30,7 +33,13 @@ impl DeviceProfile {
             Self::Wolfboot => "wolfboot",
             Self::Caliptra => "caliptra",
             Self::Mbedtls => "mbedtls",
+            Self::NxpAhab => "nxp-ahab",
         }
+    }
+
+    /// Returns whether release 0.4.0 cannot decode this profile.
+    pub fn needs_version_5(self) -> bool {
+        self == Self::NxpAhab
     }
 
     pub fn get_default_params(self) -> &'static str {
@@ -38,6 +47,7 @@ impl DeviceProfile {
             Self::Wolfboot => DEFAULT_PARAMS,
             Self::Caliptra => "h15w4",
             Self::Mbedtls => "h10w8",
+            Self::NxpAhab => "h15w8",
         }
     }
 
@@ -56,6 +66,7 @@ impl DeviceProfile {
             None | Some(Self::Wolfboot) => "--prehash none --format hss",
             Some(Self::Caliptra) => "--prehash sha384 --format lms",
             Some(Self::Mbedtls) => "--prehash none --format lms",
+            Some(Self::NxpAhab) => "--prehash sha256 --format lms",
         }
     }
 
@@ -72,10 +83,17 @@ impl DeviceProfile {
                 params.top() == params.bottom() && is_wolfboot_tree(params.top()),
                 "one or two equal levels of h5 to h20 with w2, w4 or w8",
             ),
+            Self::NxpAhab => (params.lower().is_none(), "one level"),
             _ => (params.to_string() == self.get_default_params(), self.get_default_params()),
         };
+        let (accepted_hashes, expected_hash): (&[_], _) = match self {
+            Self::NxpAhab => {
+                (&[HashFamily::Sha256, HashFamily::Sha256_192], "sha256 or sha256-192")
+            }
+            _ => (&[self.get_hash()], self.get_hash().as_str()),
+        };
         let (field, actual, expected) = match params.hash() {
-            hash if hash != self.get_hash() => ("hash", hash.to_string(), self.get_hash().as_str()),
+            hash if !accepted_hashes.contains(&hash) => ("hash", hash.to_string(), expected_hash),
             _ if !is_accepted => ("params", params.to_string(), expected_params),
             _ => return Ok(()),
         };

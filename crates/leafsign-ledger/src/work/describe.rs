@@ -83,8 +83,8 @@ impl Job {
                 }
                 request => snapshot.describe_result(token_hash, request),
             };
-            if has_wire_version_5 && let Ok(reply) = &mut result {
-                reply.clear_added_fields();
+            if has_wire_version_5 {
+                result = result.and_then(AdminReply::convert_to_wire_version_5);
             }
             let outcome = Outcome::Admin { operation_id: query.operation_id, result, token_owner };
             let message = ReplicaMessage::Applied {

@@ -81,6 +81,8 @@ fn refuses_mistakes_before_spending_any_leaf() {
         ("key create new --params h7w8", 2, "height 7"),
         ("key create new --profile wolfboot --params h20w8/h10w8", 2, "equal levels"),
         ("key create new --profile caliptra --hash sha256", 2, "sha256-192"),
+        ("key create new --profile nxp-ahab --hash shake256", 2, "sha256 or sha256-192"),
+        ("key create new --profile nxp-ahab --params h5w8/h5w8", 2, "one level"),
         ("--config absent.toml key list", 1, "absent.toml"),
     ] {
         fixture.assert_failure(&format!("leafsign {arguments}"), code, text);
@@ -158,6 +160,7 @@ fn profiles_give_what_devices_accept() {
             &Sha384::digest("image")[..],
         ),
         ("mbedtls", "0000000600000004", 56, 1452, "", b"image"),
+        ("nxp-ahab", "0000000700000004", 56, 1612, "", &Sha256::digest("image")[..]),
     ] {
         fixture.run_shell(&format!(
             "leafsign key create {profile}-1 --profile {profile}
@@ -165,7 +168,7 @@ fn profiles_give_what_devices_accept() {
             leafsign key public {profile}-1 --format c-lms --output key.h
             leafsign sign --key {profile}-1 --format lms {prehash} image
             echo 'int main(void) {{ fwrite(KEY, sizeof KEY, 1, stdout); }}' |
-                cc -include stdio.h -include key.h -DKEY=leafsign_{profile}_1_public_key -x c - -o print-key
+                cc -include stdio.h -include key.h -DKEY=$(tr - _ <<< leafsign_{profile}_1_public_key) -x c - -o print-key
             ./print-key | cmp - key.lms"
         ));
         let (public_key, signature) =

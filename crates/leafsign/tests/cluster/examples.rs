@@ -83,8 +83,9 @@ fn workflow_example_signs_release_and_can_be_rerun() {
     let step = workflow.lines().find_map(|line| {
         line.trim().strip_prefix("run: ").filter(|run| run.starts_with("leafsign"))
     });
-    let step = step.unwrap();
-    fixture.assert_failure(step, 1, "LEAFSIGN_TOKEN");
+    // The action sets this variable, and the token.
+    let step = format!("LEAFSIGN_CONFIG=signing/client.toml {}", step.unwrap());
+    fixture.assert_failure(&step, 1, "LEAFSIGN_TOKEN");
     fixture
         .run_shell(&format!("export LEAFSIGN_TOKEN=$(leafsign token create ci); {step}; {step}"));
     fixture.run_shell("leafsign verify --public-key signing/firmware.pem dist/*");

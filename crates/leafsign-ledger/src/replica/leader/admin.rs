@@ -36,7 +36,7 @@ pub fn check_key_request(
     state.authenticate_admin(token_hash)?;
     check_name("key", &spec.name)?;
     check_rate("max_rate", spec.max_rate)?;
-    check_key_policy(create_key_policy(spec), spec.params)?;
+    check_key_policy(state, create_key_policy(spec), spec.params)?;
     create_sectors(state, spec)?;
     match state.find_key(&spec.name) {
         Ok(index) if state.get_key(index).identity.operation_id == operation_id => Ok(false),
@@ -249,7 +249,7 @@ fn create_policy_update(
         profile: update.profile.or(key.policy.profile),
         held_leaves: update.held_leaves.unwrap_or(key.policy.held_leaves),
     };
-    check_key_policy(policy, key.identity.params)?;
+    check_key_policy(state, policy, key.identity.params)?;
     let [old_options, new_options] =
         [key.policy.profile, policy.profile].map(DeviceProfile::format_sign_options);
     if key.leaves.spent > 0 && old_options != new_options {
@@ -368,6 +368,7 @@ fn create_key_policy(spec: &KeySpec) -> KeyPolicy {
 }
 
 fn check_key_policy(
+    state: &LedgerState,
     KeyPolicy { profile, held_leaves }: KeyPolicy,
     params: KeyParams,
 ) -> Result<(), Refusal> {
@@ -376,6 +377,12 @@ fn check_key_policy(
             "held_leaves {held_leaves} is invalid: use less than the capacity of {}",
             params.capacity()
         )));
+    }
+    if let Some(profile) =
+        profile.filter(|it| it.needs_version_5() && !state.header.has_version_5())
+    {
+        let name = profile.as_str();
+        return Err(Refusal::InvalidRequest(format!("the profile {name} needs cluster version 5")));
     }
     profile.map_or(Ok(()), |profile| profile.check_params(params))
 }
