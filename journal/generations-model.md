@@ -10,7 +10,7 @@ Each model is searched exhaustively. The counts are distinct states, from one ru
 | model | default bounds | states | larger bounds | states | mutants | limits |
 |---|---|---|---|---|---|---|
 | `sectors` | 3 generations, 4 trees, 2 recoveries, 1 restore, 1 backup; created or imported; a copy of all stores | 38,907 | 2 restores, 2 backups | 1,150,799 | 10 | 3 |
-| `claims` | 3 stores, 2 cold starts, 2 raises; repeated numbers, or 2 lost stores | 64,341 | 3 cold starts | 1,694,685 | 4 | 1 |
+| `claims` | 3 stores, 2 cold starts, 2 raises; repeated numbers, or 2 lost stores | 64,341 | 3 cold starts | 1,694,685 | 5 | 1 |
 | `upgrade` | 3 stores, 2 restores by either release; a minority write or a move | 243,803 | 3 restores, 2 minority writes and a move | 15,615,040 | 10 | 1 |
 | `seals` | 3 entries, 1 backup, 1 rollback, 2 cold starts | 37,331 | 4 entries, 2 backups, 3 cold starts | 7,655,679 | 10 | 2 |
 
@@ -41,6 +41,19 @@ So that case belongs to the limit that a number is used twice: after any loss of
 
 The first `seals` model accepted a restore of the lost history's own backup on stores that had gone back, and then missed its seal.
 The product refuses that, because the heads lack a committed entry (S7). The model now has that rule.
+
+## What the simulator added
+
+The simulator runs the product under the same faults: a second cluster beside the old one, clones on copied stores, interrupted recoveries, later keys, and backups of any age.
+Its checker fails a run in which two generations lease one leaf, whatever else is exempt. Review and scripted runs found three bugs that the models could not have:
+
+| bug | cause | test |
+|---|---|---|
+| A restore resumed below leased leaves. | A repeated recovery read the stores, the first run then signed, and the second one's claim replaced its records as if they were empty. The model's claim always kept the ceiling; `ClaimLowersCeiling` now shows why. | `late_claim_of_a_repeated_recovery_lowers_no_ceiling` |
+| A restore with intact stores needed a generation. | The code that finishes an interrupted move's fill was deleted with the forced moves. It is back, and takes no record of another generation for a placeholder. | `restores_with_intact_stores_between_retirement_and_fill` |
+| The old cluster advised a further generation. | A signer's mark of a later generation is above every head, which looked like a rollback of the stores. | `mark_of_a_later_generation_stops_the_old_cluster_without_advising_another` |
+
+Without the lineage, a restore no longer detects an earlier unnoticed rollback once the stores' history has passed the lost positions. Those sequences are the `shows_limit_*` tests of `divergence.rs`, and their reuse stays within one generation.
 
 ## What is only argued
 

@@ -75,6 +75,8 @@ mod claims {
             shows_limit_of_a_number_repeated_after_the_loss_of_a_store:
                 (Config { bounds: Bounds { store_losses: 1, ..BOUNDS }, ..REPEATED }) => LOWER_LEAVES,
             catches_repeated_recovery_without_ceilings: (REPEATED, RecoveryIgnoresCeilings) => LOWER_LEAVES,
+            catches_claim_that_lowers_a_ceiling:
+                (add_cold_start(REPEATED), ClaimLowersCeiling; SIGN_IN_GENERATION_2) => LOWER_LEAVES,
             catches_replaced_later_generation:
                 (add_cold_start(REPEATED), RecoveryReplacesLaterGeneration; SIGN_IN_GENERATION_2) => LOWER_LEAVES,
             catches_restore_that_counts_an_earlier_generation:

@@ -28,7 +28,7 @@ const RESTORE_DURING_FILL: &[Action] = &[
     Action::FinishWrite { write: 0 },
     Action::WriteRecord { write: 1, store: 0 },
     Action::WriteRecord { write: 1, store: 1 },
-    Action::BeginRestore { epoch: 1, generation: 1 },
+    Action::BeginRestore { epoch: 1, set_number: 1 },
     Action::Claim { epoch: 1, store: 0 },
     Action::Claim { epoch: 1, store: 1 },
 ];
@@ -64,7 +64,7 @@ const FILL_ONE_STORE: &[Action] = &[
     Action::FinishWrite { write: 1 },
 ];
 const RESTORE_SECOND_EPOCH: &[Action] = &[
-    Action::BeginRestore { epoch: 1, generation: 0 },
+    Action::BeginRestore { epoch: 1, set_number: 0 },
     Action::Claim { epoch: 1, store: 0 },
     Action::Claim { epoch: 1, store: 1 },
     Action::FinishRestore { epoch: 1 },
@@ -115,8 +115,8 @@ define_model_tests! {
             (create_config(THREE_STORES, REFILL), OmitsClaimConfirmation) => LOWER_LEAVES,
         catches_claim_of_absent_record:
             (create_config(THREE_STORES, REFILL), ClaimsAbsentRecord) => LOWER_LEAVES,
-        catches_ignored_generation:
-            (create_config(TWO_ADDED, MOVE), IgnoresGeneration) => LOWER_LEAVES,
+        catches_ignored_set_number:
+            (create_config(TWO_ADDED, MOVE), IgnoresSetNumber) => LOWER_LEAVES,
         catches_refill_without_fresh_writes:
             (create_config(THREE_STORES, REFILL), RefillsWithoutFreshWrites) => LOWER_LEAVES,
         catches_raise_counted_across_refill:
@@ -125,8 +125,8 @@ define_model_tests! {
             (create_config(TO_ONE_STORE, MOVE), RetiresMinority) => LOWER_LEAVES,
         catches_claim_of_retired_record:
             (create_config(TO_ONE_STORE, MOVE), ClaimsRetiredRecord) => LOWER_LEAVES,
-        catches_raise_of_old_generation:
-            (create_config(TO_ONE_STORE, MOVE), AcceptsRaiseOfOldGeneration) => LOWER_LEAVES,
+        catches_raise_of_old_set:
+            (create_config(TO_ONE_STORE, MOVE), AcceptsRaiseOfOldSet) => LOWER_LEAVES,
         catches_fill_that_refuses_used_store:
             (create_config(ONE_REPLACED, MOVE), FillRefusesUsedStore) => MOVE_FINISHES,
         catches_fill_of_lost_record:

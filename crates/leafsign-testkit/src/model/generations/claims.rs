@@ -32,6 +32,8 @@ pub struct Bounds {
 pub enum Mutant {
     /// A repeated recovery starts at its sector, whatever the ceilings that it replaces.
     RecoveryIgnoresCeilings,
+    /// The claim of a repeated recovery reads the ceiling, but does not keep it in the record.
+    ClaimLowersCeiling,
     RecoveryReplacesLaterGeneration,
     /// A restore counts the record of an earlier generation toward its majority.
     RestoreCountsEarlierGeneration,
@@ -156,6 +158,11 @@ impl Protocol for State {
             Action::Claim { history, store } => {
                 let ceiling = self.write_record(history, store, 0);
                 let claimant = &mut self.histories[history];
+                if claimant.phase == Phase::Recovering
+                    && model.has_mutant(Mutant::ClaimLowersCeiling)
+                {
+                    self.records[store].iter_mut().for_each(|record| record.ceiling = 0);
+                }
                 let ignores_ceiling = claimant.phase == Phase::Recovering
                     && model.has_mutant(Mutant::RecoveryIgnoresCeilings);
                 if !ignores_ceiling {

@@ -17,7 +17,7 @@ pub type RecordsModel = Model<State>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
-    /// The stores of each generation, as a bit set. A move goes to the next one.
+    /// The stores of each set, as a bit set. A move goes to the next one.
     pub store_lists: &'static [u8],
     pub bounds: Bounds,
 }
@@ -50,8 +50,8 @@ pub enum Mutant {
     OmitsClaimConfirmation,
     /// A claim creates an absent record.
     ClaimsAbsentRecord,
-    /// Claims and raises count a record of another generation.
-    IgnoresGeneration,
+    /// Claims and raises count a record of another set.
+    IgnoresSetNumber,
     /// A refill does not wait for writes to the other stores.
     RefillsWithoutFreshWrites,
     /// A raise still counts the stores that it wrote before a refill began.
@@ -61,8 +61,8 @@ pub enum Mutant {
     /// A claim counts a retired record.
     ClaimsRetiredRecord,
     /// A ceiling that the old stores accepted is logged after the move has left them.
-    AcceptsRaiseOfOldGeneration,
-    /// The fill refuses a store that holds a record of an earlier generation.
+    AcceptsRaiseOfOldSet,
+    /// The fill refuses a store that holds a record of an earlier set.
     FillRefusesUsedStore,
     /// The fill creates a record that was lost since it began.
     FillsLostRecord,
@@ -82,15 +82,15 @@ pub enum Purpose {
     /// Reserves one more leaf, which is spent as soon as the log accepts it.
     Raise,
     Refill,
-    /// Names the next generation as the successor.
+    /// Names the next set as the successor.
     Retire,
-    /// Replaces the records of earlier generations, as any later write does too.
+    /// Replaces the records of earlier sets, as any later write does too.
     Fill,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Action {
-    /// Writes a placeholder to a store that only the next generation has.
+    /// Writes a placeholder to a store that only the next set has.
     WritePlaceholder {
         epoch: u8,
         store: usize,
@@ -109,10 +109,10 @@ pub enum Action {
     FinishWrite {
         write: usize,
     },
-    /// A restore begins from the oldest backup, configured with the stores of `generation`.
+    /// A restore begins from the oldest backup, configured with the stores of `set_number`.
     BeginRestore {
         epoch: u8,
-        generation: u8,
+        set_number: u8,
     },
     /// The restore reads the ceilings that an unfinished fill would have written.
     InheritCeilings {

@@ -26,20 +26,20 @@ pub struct State {
 
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
 struct Record {
-    generation: u8,
+    set_number: u8,
     owner: u8,
     ceiling: u8,
     is_retired: bool,
-    /// It belongs to no generation's stores, and shows that its store has held no later one.
+    /// It belongs to no set's stores, and shows that its store has held no later one.
     is_placeholder: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
 struct History {
-    generation: u8,
+    set_number: u8,
     ceiling: u8,
     phase: Phase,
-    /// Whether its claim also takes the records of earlier generations.
+    /// Whether its claim also takes the records of earlier sets.
     has_inherited: bool,
 }
 
@@ -59,7 +59,7 @@ enum Phase {
 struct Write {
     purpose: Purpose,
     epoch: u8,
-    generation: u8,
+    set_number: u8,
     ceiling: u8,
     /// For a refill, the stores that were empty when it began.
     empty_stores: u8,
@@ -87,10 +87,10 @@ impl Protocol for State {
                 // Clock error can order the epochs of two restores either way.
                 None => {
                     let records = self.records.iter().flatten();
-                    let generations = records.map(|it| it.generation + u8::from(it.is_retired));
-                    let generations = 0..=generations.max().unwrap_or(0);
+                    let set_numbers = records.map(|it| it.set_number + u8::from(it.is_retired));
+                    let set_numbers = 0..=set_numbers.max().unwrap_or(0);
                     actions.extend(
-                        generations.map(|generation| Action::BeginRestore { epoch, generation }),
+                        set_numbers.map(|set_number| Action::BeginRestore { epoch, set_number }),
                     );
                 }
                 Some(own) => {
@@ -100,7 +100,7 @@ impl Protocol for State {
             }
         }
         for (write, own) in self.writes.iter().enumerate() {
-            let stores = list_bits(model.get_stores(own.generation));
+            let stores = list_bits(model.get_stores(own.set_number));
             let stores = stores.filter(|store| self.can_write(model, *own, *store));
             actions.extend(stores.map(|store| Action::WriteRecord { write, store }));
             if self.can_finish(model, *own) {
@@ -116,9 +116,9 @@ impl Protocol for State {
     fn apply_action(&mut self, model: &RecordsModel, action: Action) {
         match action {
             Action::WritePlaceholder { epoch, store } => {
-                let generation = self.get_history_mut(epoch).generation;
+                let set_number = self.get_history_mut(epoch).set_number;
                 self.records[store] = Some(Record {
-                    generation,
+                    set_number,
                     owner: epoch,
                     ceiling: 0,
                     is_retired: true,
@@ -128,23 +128,23 @@ impl Protocol for State {
             Action::BeginWrite { epoch, purpose } => self.begin_write(model, epoch, purpose),
             Action::WriteRecord { write, store } => self.write_record(model, write, store),
             Action::FinishWrite { write } => self.finish_write(model, write),
-            Action::BeginRestore { epoch, generation } => {
+            Action::BeginRestore { epoch, set_number } => {
                 let phase = Phase::Claiming { claimed_stores: 0, confirmed_stores: 0 };
                 self.histories[usize::from(epoch)] =
-                    Some(History { generation, phase, ..History::default() });
+                    Some(History { set_number, phase, ..History::default() });
             }
             Action::InheritCeilings { epoch } => {
-                let generation = self.get_history_mut(epoch).generation;
-                let ceiling = self.find_inherited_ceiling(model, generation).unwrap_or_default();
+                let set_number = self.get_history_mut(epoch).set_number;
+                let ceiling = self.find_inherited_ceiling(model, set_number).unwrap_or_default();
                 let own = self.get_history_mut(epoch);
                 (own.ceiling, own.has_inherited) = (ceiling, true);
             }
             Action::Claim { epoch, store } => {
-                let History { generation, ceiling, has_inherited, .. } =
+                let History { set_number, ceiling, has_inherited, .. } =
                     *self.get_history_mut(epoch);
                 let record = self.records[store].get_or_insert_default();
-                if has_inherited && record.generation < generation {
-                    *record = Record { generation, ceiling, ..Record::default() };
+                if has_inherited && record.set_number < set_number {
+                    *record = Record { set_number, ceiling, ..Record::default() };
                 }
                 if !model.has_mutant(Mutant::OmitsClaim) {
                     record.owner = epoch;
@@ -184,11 +184,11 @@ impl Protocol for State {
         vec![
             Property::always(LOWER_LEAVES, |_, state: &State| !state.has_reuse),
             Property::always(RESTORABLE, |model, state: &State| {
-                let mut generations = 0..model.config.store_lists.len() as u8;
+                let mut set_numbers = 0..model.config.store_lists.len() as u8;
                 state.has_lost_record(model)
-                    || generations.any(|generation| {
-                        state.has_claimable_majority(model, generation)
-                            || state.find_inherited_ceiling(model, generation).is_some()
+                    || set_numbers.any(|set_number| {
+                        state.has_claimable_majority(model, set_number)
+                            || state.find_inherited_ceiling(model, set_number).is_some()
                     })
             }),
             Property::always(MOVE_FINISHES, |model, state: &State| {
@@ -207,7 +207,7 @@ impl Protocol for State {
             }),
             Property::sometimes("a restore signs after a move", |_, state: &State| {
                 state.spending_epochs == 0b11
-                    && state.histories[..2].iter().flatten().all(|own| own.generation > 0)
+                    && state.histories[..2].iter().flatten().all(|own| own.set_number > 0)
             }),
         ]
     }
@@ -222,12 +222,12 @@ impl State {
         actions: &mut Vec<Action>,
     ) {
         let Phase::Claiming { claimed_stores, confirmed_stores } = own.phase else { return };
-        let is_claimed = model.has_majority(own.generation, claimed_stores)
+        let is_claimed = model.has_majority(own.set_number, claimed_stores)
             || (claimed_stores != 0 && model.has_mutant(Mutant::ClaimsMinority));
         if claimed_stores == 0
             && !own.has_inherited
-            && !self.has_claimable_majority(model, own.generation)
-            && self.find_inherited_ceiling(model, own.generation).is_some()
+            && !self.has_claimable_majority(model, own.set_number)
+            && self.find_inherited_ceiling(model, own.set_number).is_some()
         {
             actions.push(Action::InheritCeilings { epoch });
         }
@@ -235,13 +235,13 @@ impl State {
         let needs_confirmation = model.config.bounds.store_losses > 0
             && !model.has_mutant(Mutant::OmitsClaimConfirmation);
         if is_claimed
-            && (!needs_confirmation || model.has_majority(own.generation, confirmed_stores))
+            && (!needs_confirmation || model.has_majority(own.set_number, confirmed_stores))
         {
             actions.push(Action::FinishRestore { epoch });
         }
         let claims_absent_record = model.has_mutant(Mutant::ClaimsAbsentRecord)
             || (own.has_inherited && model.has_mutant(Mutant::InheritsIntoEmptyStore));
-        for store in list_bits(model.get_stores(own.generation) & !confirmed_stores) {
+        for store in list_bits(model.get_stores(own.set_number) & !confirmed_stores) {
             let record = self.records[store];
             if claimed_stores & 1 << store != 0 {
                 if is_claimed && needs_confirmation && record.is_some_and(|it| it.owner == epoch) {
@@ -250,8 +250,8 @@ impl State {
             } else if confirmed_stores == 0
                 && record.map_or(claims_absent_record, |record| {
                     record.owner < epoch
-                        && (record.is_claimable(model, own.generation)
-                            || (own.has_inherited && record.generation < own.generation))
+                        && (record.is_claimable(model, own.set_number)
+                            || (own.has_inherited && record.set_number < own.set_number))
                 })
             {
                 actions.push(Action::Claim { epoch, store });
@@ -272,17 +272,17 @@ impl State {
             Phase::Serving | Phase::Retiring => true,
             Phase::Filling => false,
         };
-        let is_next_list_known = usize::from(own.generation) + 1 < model.config.store_lists.len();
+        let is_next_list_known = usize::from(own.set_number) + 1 < model.config.store_lists.len();
         let mut may_retire = is_serving && self.remaining.moves > 0 && is_next_list_known;
         if may_retire && !model.has_mutant(Mutant::OmitsPlaceholders) {
-            let stores = model.get_stores(own.generation + 1) & !model.get_stores(own.generation);
+            let stores = model.get_stores(own.set_number + 1) & !model.get_stores(own.set_number);
             // The order of the writes does not matter, since nothing reads a part of them.
             if let Some(store) = list_bits(stores).find(|store| {
                 self.records[*store].is_none_or(|it| !it.is_placeholder || it.owner != epoch)
             }) {
                 may_retire = false;
                 let mut records = list_bits(stores).filter_map(|store| self.records[store]);
-                if records.all(|it| it.owner <= epoch && it.generation <= own.generation) {
+                if records.all(|it| it.owner <= epoch && it.set_number <= own.set_number) {
                     actions.push(Action::WritePlaceholder { epoch, store });
                 }
             }
@@ -294,9 +294,9 @@ impl State {
         ];
         let purposes = purposes.into_iter().filter(|(_, is_enabled)| *is_enabled);
         actions.extend(purposes.map(|(purpose, _)| Action::BeginWrite { epoch, purpose }));
-        for store in list_bits(model.get_stores(own.generation)) {
+        for store in list_bits(model.get_stores(own.set_number)) {
             if self.records[store].is_some_and(|record| {
-                record.is_retired && record.owner < epoch && record.generation == own.generation
+                record.is_retired && record.owner < epoch && record.set_number == own.set_number
             }) {
                 actions.push(Action::ClearSuccessor { epoch, store });
             }
@@ -308,7 +308,7 @@ impl State {
             return match write.purpose {
                 Purpose::Refill => {
                     write.empty_stores & !write.written_stores & 1 << store != 0
-                        && (model.has_majority(write.generation, write.written_stores)
+                        && (model.has_majority(write.set_number, write.written_stores)
                             || model.has_mutant(Mutant::RefillsWithoutFreshWrites))
                 }
                 Purpose::Fill if write.is_finished => model.has_mutant(Mutant::FillsFromSnapshot),
@@ -318,37 +318,37 @@ impl State {
         };
         (record.owner <= write.epoch || model.has_mutant(Mutant::IgnoresOwner))
             && match write.purpose {
-                _ if record.generation < write.generation => {
+                _ if record.set_number < write.set_number => {
                     !model.has_mutant(Mutant::FillRefusesUsedStore)
                 }
                 Purpose::Raise | Purpose::Refill => {
-                    record.has_generation(model, write.generation) && !record.is_retired
+                    record.has_set_number(model, write.set_number) && !record.is_retired
                 }
-                Purpose::Retire | Purpose::Fill => record.generation == write.generation,
+                Purpose::Retire | Purpose::Fill => record.set_number == write.set_number,
             }
     }
 
     fn can_finish(&self, model: &RecordsModel, write: Write) -> bool {
         let is_current = self.histories[usize::from(write.epoch)]
-            .is_some_and(|own| own.generation == write.generation);
+            .is_some_and(|own| own.set_number == write.set_number);
         let has_quorum = |mutant| {
-            model.has_majority(write.generation, write.written_stores)
+            model.has_majority(write.set_number, write.written_stores)
                 || (write.written_stores != 0 && model.has_mutant(mutant))
         };
         !write.is_finished
             && match write.purpose {
                 Purpose::Raise => {
                     has_quorum(Mutant::AcceptsMinorityWrite)
-                        && (is_current || model.has_mutant(Mutant::AcceptsRaiseOfOldGeneration))
+                        && (is_current || model.has_mutant(Mutant::AcceptsRaiseOfOldSet))
                 }
                 Purpose::Refill => false,
                 Purpose::Retire => has_quorum(Mutant::RetiresMinority),
-                Purpose::Fill => model.has_majority(write.generation, write.written_stores),
+                Purpose::Fill => model.has_majority(write.set_number, write.written_stores),
             }
     }
 
     fn begin_write(&mut self, model: &RecordsModel, epoch: u8, purpose: Purpose) {
-        let History { generation, mut ceiling, .. } = *self.get_history_mut(epoch);
+        let History { set_number, mut ceiling, .. } = *self.get_history_mut(epoch);
         let mut empty_stores = 0;
         match purpose {
             Purpose::Raise => {
@@ -373,7 +373,7 @@ impl State {
         self.writes.push(Write {
             purpose,
             epoch,
-            generation,
+            set_number,
             ceiling,
             empty_stores,
             written_stores: 0,
@@ -383,9 +383,9 @@ impl State {
 
     fn write_record(&mut self, model: &RecordsModel, write: usize, store: usize) {
         let own = &mut self.writes[write];
-        let Write { purpose, epoch, generation, ceiling, .. } = *own;
-        let old = self.records[store].filter(|old| old.generation >= generation);
-        let mut record = old.unwrap_or(Record { generation, owner: epoch, ..Record::default() });
+        let Write { purpose, epoch, set_number, ceiling, .. } = *own;
+        let old = self.records[store].filter(|old| old.set_number >= set_number);
+        let mut record = old.unwrap_or(Record { set_number, owner: epoch, ..Record::default() });
         if !model.has_mutant(Mutant::KeepsLowerOwner) {
             record.owner = epoch;
         }
@@ -415,7 +415,7 @@ impl State {
                 self.spending_epochs |= u8::from(leaves != 0) << epoch;
             }
             Purpose::Retire => {
-                own.generation += 1;
+                own.set_number += 1;
                 self.begin_write(model, epoch, Purpose::Fill);
             }
             Purpose::Fill | Purpose::Refill => own.phase = Phase::Serving,
@@ -438,28 +438,28 @@ impl State {
         true
     }
 
-    fn has_claimable_majority(&self, model: &RecordsModel, generation: u8) -> bool {
-        let stores = list_bits(model.get_stores(generation));
+    fn has_claimable_majority(&self, model: &RecordsModel, set_number: u8) -> bool {
+        let stores = list_bits(model.get_stores(set_number));
         let stores = stores.filter(|store| {
-            self.records[*store].is_some_and(|it| it.is_claimable(model, generation))
+            self.records[*store].is_some_and(|it| it.is_claimable(model, set_number))
         });
-        model.has_majority(generation, stores.map(|store| 1 << store).sum())
+        model.has_majority(set_number, stores.map(|store| 1 << store).sum())
     }
 
-    /// Returns the ceiling with which a restore may finish the fill of `generation`.
-    fn find_inherited_ceiling(&self, model: &RecordsModel, generation: u8) -> Option<u8> {
-        let earlier = generation.checked_sub(1)?;
-        let records = list_bits(model.get_stores(generation)).map(|store| self.records[store]);
+    /// Returns the ceiling with which a restore may finish the fill of `set_number`.
+    fn find_inherited_ceiling(&self, model: &RecordsModel, set_number: u8) -> Option<u8> {
+        let earlier = set_number.checked_sub(1)?;
+        let records = list_bits(model.get_stores(set_number)).map(|store| self.records[store]);
         let is_usable = |record: Option<Record>| {
             record.map_or(model.has_mutant(Mutant::InheritsIntoEmptyStore), |record| {
-                record.generation < generation || record.is_claimable(model, generation)
+                record.set_number < set_number || record.is_claimable(model, set_number)
             })
         };
         let records = Vec::from_iter(records);
-        let filled = records.iter().flatten().filter(|record| record.generation == generation);
+        let filled = records.iter().flatten().filter(|record| record.set_number == set_number);
         let retired_stores = Vec::from_iter(list_bits(model.get_stores(earlier)).filter(|store| {
             self.records[*store].is_some_and(|record| {
-                (record.generation, record.is_placeholder) == (earlier, false)
+                (record.set_number, record.is_placeholder) == (earlier, false)
                     && (record.is_retired || model.has_mutant(Mutant::InheritsWithoutRetirement))
             })
         }));
@@ -482,22 +482,22 @@ impl State {
 }
 
 impl Record {
-    fn has_generation(self, model: &RecordsModel, generation: u8) -> bool {
-        self.generation == generation || model.has_mutant(Mutant::IgnoresGeneration)
+    fn has_set_number(self, model: &RecordsModel, set_number: u8) -> bool {
+        self.set_number == set_number || model.has_mutant(Mutant::IgnoresSetNumber)
     }
 
-    fn is_claimable(self, model: &RecordsModel, generation: u8) -> bool {
-        self.has_generation(model, generation)
+    fn is_claimable(self, model: &RecordsModel, set_number: u8) -> bool {
+        self.has_set_number(model, set_number)
             && (!self.is_retired || model.has_mutant(Mutant::ClaimsRetiredRecord))
     }
 }
 
 impl RecordsModel {
-    fn get_stores(&self, generation: u8) -> u8 {
-        self.config.store_lists[usize::from(generation)]
+    fn get_stores(&self, set_number: u8) -> u8 {
+        self.config.store_lists[usize::from(set_number)]
     }
 
-    fn has_majority(&self, generation: u8, stores: u8) -> bool {
-        is_majority(list_bits(stores).count(), list_bits(self.get_stores(generation)).count())
+    fn has_majority(&self, set_number: u8, stores: u8) -> bool {
+        is_majority(list_bits(stores).count(), list_bits(self.get_stores(set_number)).count())
     }
 }
