@@ -139,9 +139,7 @@ class Checker:
             successes = [attempt for attempt in attempts if attempt.status == 200]
             for later in attempts:
                 for earlier in successes:
-                    if earlier is later or not is_retained(
-                        earlier, later.start, later.end, self.history.voided_interval_s
-                    ):
+                    if earlier is later or not is_retained(earlier, later.start, later.end):
                         continue
                     if rule := self._compare_retry(earlier, later):
                         yield Finding(rule, f"{describe_attempt(earlier)}; {describe_attempt(later)}")
@@ -217,9 +215,8 @@ class Checker:
                 yield Finding("P2-unrecorded", describe_attempt(attempt))
         last_bindings = {(b.team, b.key, b.request_id): b for b in bindings}
         rebound = [b for b in bindings if b is not last_bindings[b.team, b.key, b.request_id]]
-        yield from (Finding("P3-rebound", str(binding)) for binding in rebound if not binding.is_voidable)
+        yield from (Finding("P3-rebound", str(binding)) for binding in rebound)
         for key in self.history.keys:
-            # A voided binding keeps its record, and counts as spent until a retry replaces it.
             request_count = sum(b.key == key for b in last_bindings.values())
             sample, signature_count = self.history.final_samples.get(key), len(self.first_returns[key])
             if not (
@@ -284,9 +281,8 @@ class Checker:
         """Only a restore skips leaves, and with intact stores no more than its documented cost."""
         history = self.history
         restores = [r for r in history.restores if earlier.start < r.time < later.end]
-        cold_start_count = sum(start < later.end and earlier.start < end for start, end in history.cold_starts)
-        if not restores and not cold_start_count:
-            if later.skipped > earlier.skipped and later.skipped - earlier.skipped > self._count_voided(earlier, later):
+        if not restores:
+            if later.skipped > earlier.skipped:
                 yield Finding("P4-skipped", f"{earlier}, then {later} without a restore")
         elif not any(restore.skips_by_time for restore in restores):
             levels = parse_levels(history.keys[later.key].params)
@@ -294,7 +290,7 @@ class Checker:
             # Each of these attempts can have spent one leaf, or added one to the reserve while it waited.
             attempt_count = len(self._list_attempts(earlier, later))
             reserve = later.capacity // RESERVE_DIVISOR
-            limit = attempt_count + cold_start_count * reserve + len(restores) * (reserve + tree_size)
+            limit = attempt_count + len(restores) * (reserve + tree_size)
             if later.spent + later.skipped - earlier.spent - earlier.skipped > limit:
                 yield Finding("P4-skip-cost", f"{earlier}, then {later}: more than {limit} leaves are gone")
 
@@ -307,14 +303,6 @@ class Checker:
             and a.start < later.end
             and a.end + (MAX_WAIT_S if a.status != 200 else 0) > earlier.start
         ]
-
-    def _count_voided(self, earlier: StatusSample, later: StatusSample) -> int:
-        """Returns how many voided bindings retries can have replaced, each of which moves a leaf to `skipped`."""
-        if not self.history.voided_interval_s:
-            return 0
-        scopes = {attempt.request.scope for attempt in self._list_attempts(earlier, later)}
-        restore_time = max((r.time for r in self.history.restores if r.time < later.end), default=-inf)
-        return sum(any(a.start < restore_time for a in self.by_scope[scope]) for scope in scopes)
 
     def _is_new(self, attempt: Attempt, time: float) -> bool:
         """Whether the request cannot have been bound before `time`."""

@@ -1,4 +1,4 @@
-"""Release 0.1.0 signs after an upgrade, unseen by the stores. A restore of its backup must skip those leaves too."""
+"""Release 0.1.0 signs after an upgrade, unseen by the stores. So the keys of its backup must never sign."""
 
 import shutil
 import signal
@@ -9,7 +9,7 @@ from client import Client
 from cluster import Cluster, empty_directory, wait_until
 from faults import record_step
 from history import Request
-from restores import expect_refusal, restore_disks, take_copy
+from restores import expect_refusal, recover_accepting_key_loss, restore_disks, take_copy
 
 KEY = "legacy"
 REQUEST_COUNT = 300
@@ -31,6 +31,8 @@ def run_return_to_first_release(cluster: Cluster, binary: Path) -> None:
             shutil.copytree(first_configs, cluster.root, dirs_exist_ok=True)
         else:
             cluster.write_configs()
+            for node in cluster.ledgers:
+                cluster.run_command(0, "migrate", "--config", cluster.root / node.name / "config.toml")
         for node in cluster.nodes:
             node.command[0] = str(release_binary)
         cluster.start_nodes(cluster.nodes)
@@ -86,8 +88,8 @@ def run_return_to_first_release(cluster: Cluster, binary: Path) -> None:
         cluster.wait_until_sealed()
         for answer in (("--nothing-lost",), ("--restored", "--yes"), ("--restored", "--stores-intact", "--yes")):
             expect_refusal(cluster, *answer)
-        if cluster.get_state() == "sealed":
-            cluster.run_operator_command(
-                0, "recover", "--restored", "--stores-lost", "--receipt", "first.json", "--yes"
-            )
-        sign_requests()
+        result = recover_accepting_key_loss(cluster, "--restored", "--stores-lost", "--generation", 1, "--yes")
+        history.expect_equal(f"exit status of {result.args} ({result.stderr})", result.returncode, 0)
+        cluster.wait_until_ready()
+        result = cluster.run_command(1, "sign", "--key", KEY, "spec.toml")
+        history.expect_equal(f"whether {result.stderr!r} reports an exhausted key", "HTTP 410" in result.stderr, True)

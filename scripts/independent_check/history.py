@@ -110,8 +110,6 @@ class AuditBinding:
     request_id: str
     leaf_index: int
     digest: str
-    # Whether it is within `History.voided_interval_s` of the last record before a restore.
-    is_voidable: bool = field(default=False, compare=False)
 
 
 @dataclass(frozen=True)
@@ -141,10 +139,6 @@ class History:
     restrictions: list[Restriction] = field(default_factory=list)
     restores: list[Restore] = field(default_factory=list)
     liveness_intervals: list[LivenessInterval] = field(default_factory=list)
-    # Only for data of 0.2.0, whose restore voids the bindings of its "last second or two".
-    voided_interval_s: float = 0
-    # Only before the upgrade is complete: the start and the end of each restart that may skip a key's reserve.
-    cold_starts: list[tuple[float, float]] = field(default_factory=list)
     steps: list[tuple[str, float, float]] = field(default_factory=list)
     load_phases: list[LoadPhase] = field(default_factory=list)
     # Both are read after every request has been settled.
@@ -176,11 +170,8 @@ class History:
     def count_restores(self, time: float) -> int:
         return bisect_right([restore.time for restore in self.restores], time)
 
-    def is_retained(self, earlier: Attempt | StatusSample, start: float, end: float, margin_s: float = 0) -> bool:
-        """Whether what `earlier` saw must be in the ledger that served from `start` to `end`.
-
-        A voided binding is in it too. `margin_s` excludes the last seconds before each copy.
-        """
+    def is_retained(self, earlier: Attempt | StatusSample, start: float, end: float) -> bool:
+        """Whether what `earlier` saw must be in the ledger that served from `start` to `end`."""
         branch = self.count_restores(end)
         earlier_branch = self.count_restores(earlier.end)
         if (self.count_restores(start), self.count_restores(earlier.start)) != (branch, earlier_branch):
@@ -188,5 +179,5 @@ class History:
         cutoff = inf
         while branch > earlier_branch:
             restore = self.restores[branch - 1]
-            branch, cutoff = self.count_restores(restore.copy_time), restore.kept_until - margin_s
+            branch, cutoff = self.count_restores(restore.copy_time), restore.kept_until
         return branch == earlier_branch and earlier.end < cutoff

@@ -1,43 +1,50 @@
 """A rolling restart from the previous release, with faults while the builds are mixed, and restores of its data."""
 
+import json
 import random
 import signal
 import time
 from functools import partial
 from pathlib import Path
 
-from cluster import Cluster, Node, empty_directory
+from cluster import Cluster, Node, empty_directory, wait_until
 from faults import Faults, expect_liveness, record_step, run_step
-from restores import Restores, recover_accepting_key_loss, restore_disks, take_copy
+from restores import Restores, restore_disks, take_copy
 from workload import Workload
 
-# A restore of 0.2.0's data voids the bindings of its "last second or two".
-VOIDED_INTERVAL_S = 2
+
+def list_cluster_versions(cluster: Cluster) -> list[int | None]:
+    replicas = json.loads(cluster.run_operator_command(None, "--json", "cluster", "status").stdout)["replicas"]
+    return [(replica["status"] or {}).get("cluster_version") for replica in replicas]
 
 
-def has_heads(cluster: Cluster) -> bool:
-    """Only release 0.2.0, which has none, may void bindings or need a cold start after a crash."""
-    return cluster.run_command(0, "--version").stdout.split()[1] != "0.2.0"
+def wait_for_next_version(cluster: Cluster, previous_versions: list[int | None]) -> None:
+    expected = [version and version + 1 for version in previous_versions]
+    wait_until(f"cluster versions {expected}", lambda: list_cluster_versions(cluster) == expected)
 
 
 def run_upgrade(cluster: Cluster, seed: int, binary: Path) -> None:
     """`cluster` runs the previous release, and is upgraded to `binary`."""
     workload, generator = Workload(cluster, seed), random.Random(seed)
     faults, restores = Faults(cluster, workload, generator), Restores(cluster, workload, generator, False)
-    cluster.history.voided_interval_s = 0 if has_heads(cluster) else VOIDED_INTERVAL_S
+    previous_versions = list_cluster_versions(cluster)
     workload.start_traffic()
     time.sleep(3)
     backup, disks = restores.take_backup_and_revoke(), take_copy(cluster, "old")
     previous_binary, cluster.binary = cluster.binary, binary
 
-    def replace_binary(node: Node) -> None:
-        with expect_liveness(cluster.history, f"upgrade of {node.name}"):
+    def replace_binary(node: Node, new_binary: Path = binary) -> None:
+        with expect_liveness(cluster.history, f"restart of {node.name} on {new_binary}"):
             cluster.kill_nodes([node], signal.SIGTERM)
-            node.command[0] = str(binary)
+            node.command[0] = str(new_binary)
             cluster.start_nodes([node])
             time.sleep(3)
 
     nodes = generator.sample(cluster.ledgers, len(cluster.ledgers)) + cluster.signers
+    for name, new_binary in (("restarts on the new build", binary), ("returns to the old build", previous_binary)):
+        for node in nodes[1 : len(cluster.ledgers) + 1]:
+            run_step(workload, f"{node.name} {name}", partial(replace_binary, node, new_binary))
+    cluster.history.expect_equal("cluster versions after a return", list_cluster_versions(cluster), previous_versions)
     for node in nodes:
         run_step(workload, f"{node.name} restarts on the new build", partial(replace_binary, node))
         if node in nodes[: len(cluster.ledgers)]:
@@ -48,6 +55,7 @@ def run_upgrade(cluster: Cluster, seed: int, binary: Path) -> None:
             ):
                 run_step(workload, f"mixed builds: {name}", step)
                 time.sleep(1)
+    wait_for_next_version(cluster, previous_versions)
     run_step(workload, "kill all replicas", partial(faults.restart_ledgers, len(cluster.ledgers)))
 
     with record_step(cluster.history, "the previous release on its own disks"):
@@ -73,13 +81,13 @@ def run_upgrade(cluster: Cluster, seed: int, binary: Path) -> None:
 
 
 def run_interrupted_upgrade(cluster: Cluster, seed: int, binary: Path, upgraded_count: int) -> None:
-    """All replicas crash once `upgraded_count` of them run `binary`. If signing stops, the operator finishes the upgrade."""
+    """All replicas crash once `upgraded_count` of them run `binary`. Signing resumes without an operator."""
     workload = Workload(cluster, seed)
     nodes = random.Random(seed).sample(cluster.ledgers, len(cluster.ledgers)) + cluster.signers
     workload.start_traffic()
     workload.start_admin_changes()
     time.sleep(3)
-    must_resume, cluster.binary = has_heads(cluster), binary
+    previous_versions, cluster.binary = list_cluster_versions(cluster), binary
 
     def upgrade_nodes(selected: list[Node]) -> None:
         for node in selected:
@@ -89,23 +97,13 @@ def run_interrupted_upgrade(cluster: Cluster, seed: int, binary: Path, upgraded_
                 cluster.start_nodes([node])
 
     def restart_replicas() -> None:
-        start = time.monotonic()
         cluster.kill_nodes(cluster.ledgers)
         cluster.start_nodes(cluster.ledgers)
-        if must_resume:
-            return
-        if not cluster.is_ready(8):
-            upgrade_nodes(cluster.ledgers)
-            if not cluster.is_ready(4):
-                # Its skip can exhaust a small key that is nearly spent.
-                result = recover_accepting_key_loss(cluster, "--nothing-lost")
-                cluster.history.expect_equal(f"exit status of {result.args} ({result.stderr})", result.returncode, 0)
-        cluster.wait_until_ready()
-        cluster.history.cold_starts.append((start, time.monotonic()))
 
     for index, node in enumerate(nodes):
         if index == upgraded_count:
             run_step(workload, "mixed builds: kill all replicas", restart_replicas)
         run_step(workload, f"{node.name} restarts on the new build", partial(upgrade_nodes, [node]))
         time.sleep(2)
+    wait_for_next_version(cluster, previous_versions)
     workload.settle_requests()

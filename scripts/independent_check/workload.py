@@ -9,7 +9,6 @@ import traceback
 from collections import defaultdict
 from collections.abc import Callable
 from math import inf
-from pathlib import Path
 
 from client import UNKNOWN_OUTCOME, Client, Token, derive_request_id
 from cluster import Cluster, wait_until
@@ -35,21 +34,9 @@ CLIENT_TIMEOUTS_S = (0.5, 0.5, 1, 1, 2, 2, 3, 6, 20, 20)
 def export_audit_bindings(cluster: Cluster) -> list[AuditBinding]:
     head = json.loads(cluster.run_command(0, "--json", "audit", "export", "--output", "audit.jsonl").stdout)
     cluster.run_command(0, "audit", "verify", "audit.jsonl", "--expected-hash", head["hash"])
-    return read_audit_bindings(cluster.directory / "audit.jsonl", cluster.history.voided_interval_s)
-
-
-def read_audit_bindings(path: Path, voided_interval_s: float) -> list[AuditBinding]:
-    bindings = []
-    precedes_restore, voided_after_ms = False, inf
-    for record in map(json.loads, reversed(path.read_text().splitlines())):
-        if binding := record.get("binding"):
-            if precedes_restore:
-                precedes_restore, voided_after_ms = False, binding["time_ms"] - 1000 * voided_interval_s
-            is_voidable = binding.pop("time_ms") > voided_after_ms
-            bindings.append(AuditBinding(**{name: binding[name] for name in BINDING_FIELDS}, is_voidable=is_voidable))
-        elif record.get("admin", {}).get("action", "").startswith("recover --restored"):
-            precedes_restore = True
-    return bindings[::-1]
+    records = map(json.loads, (cluster.directory / "audit.jsonl").read_text().splitlines())
+    bindings = (record["binding"] for record in records if "binding" in record)
+    return [AuditBinding(**{name: binding[name] for name in BINDING_FIELDS}) for binding in bindings]
 
 
 class Workload:

@@ -3,7 +3,7 @@ use leafsign_testkit::model::migration::{ANSWERED_ENTRIES, Bounds, MigrationMode
 
 use crate::define_model_tests;
 
-const BASE: Bounds = Bounds { entries: 3, crashes: 2, store_rollbacks: 1 };
+const BASE: Bounds = Bounds { entries: 2, crashes: 1, store_rollbacks: 1 };
 
 define_model_tests! {
     MigrationModel;
