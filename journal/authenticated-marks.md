@@ -26,13 +26,14 @@ Release 0.4.0 saves none, and its signers can outlive the upgrade of the replica
 | Let them seal for a period after the rise | Rejected: it only postpones the question. |
 | Let them seal below version 5, and afterwards stop only their signer | Kept. The status names the signer, and a person decides. |
 
-So the upgrade loses the automatic seal, and only for signers that were absent at the rise or still run 0.4.0. Four details:
+So the upgrade loses the automatic seal, and only for signers that were absent at the rise or still run 0.4.0. Five details:
 
 - A mark that the replica's log contains needs no tag, since nobody can guess the hash of an entry.
 - A replica below version 5 does not pass an untagged mark on. Otherwise a replica that returns on an old disk would carry an invented mark to the leader.
 - A signer whose untagged mark is missing is no witness for a restart (S7). The first draft only ignored the mark, so that signer's uptime would have confirmed a rollback of everything.
+- The status warns while the ledger waits after a restart too, since an untagged mark no longer refuses `--nothing-lost`.
 - A signer keeps its highest tagged mark beside a higher untagged one, which replicas of 0.4.0 send during the rolling restart.
 
 **What remains.** An untagged mark from before a restore is raised without a warning, even if that restore did not cover it.
 
-**Tests.** `replica/signer_evidence.rs`, `invented_mark_does_not_seal_the_ledger`, and `missing_mark_of_a_signer_of_the_previous_release_is_reported` with the real binary.
+**Tests.** `replica/signer_evidence.rs`, `invented_mark_stops_only_its_signer`, and `signer_of_the_previous_release_reveals_a_rollback_of_the_replicas_and_the_store` with the real binary.

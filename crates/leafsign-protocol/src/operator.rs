@@ -515,7 +515,7 @@ pub struct SignerInstance {
     pub session_id: crate::SessionId,
     /// Of its HTTPS API. `None` if it is not connected, or runs release 0.4.0.
     pub address: Option<std::net::SocketAddr>,
-    /// Whether the replica refuses it for an unauthenticated mark that the history lacks.
+    /// Whether the replica's history lacks its unauthenticated mark, perhaps only because it lags.
     pub has_missing_mark: bool,
 }
 

@@ -178,17 +178,16 @@ impl Replica {
         // Raising the signer's mark would erase the evidence that this history lacks it.
         let is_mark_known =
             matches!(relation, MarkLookupResult::Contained | MarkLookupResult::Unknown);
+        let has_missing_mark = ignored_mark.is_some() && relation == MarkLookupResult::Missing;
         // A follower may merely lag behind a later mark.
-        let is_mark_missing = relation == MarkLookupResult::Missing
-            && (self.raft.is_leader() || evidence.mark <= self.summary.mark);
-        let (readiness, has_missing_mark) = match (self.get_readiness(), ignored_mark) {
-            (Readiness::Ready, Some(mark)) if is_mark_missing => {
-                (describe_missing_mark(mark), true)
-            }
+        let is_conflict =
+            has_missing_mark && (self.raft.is_leader() || evidence.mark <= self.summary.mark);
+        let readiness = match (self.get_readiness(), ignored_mark) {
+            (Readiness::Ready, Some(mark)) if is_conflict => describe_missing_mark(mark),
             (Readiness::Ready, Some(_)) if relation == MarkLookupResult::Pending => {
-                (Readiness::NotReady, false)
+                Readiness::NotReady
             }
-            (readiness, _) => (readiness, false),
+            (readiness, _) => readiness,
         };
         let (is_ready, session_id) = (readiness == Readiness::Ready, evidence.session_id);
         let new_jobs = match &mut self.phase {

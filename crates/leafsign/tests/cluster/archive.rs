@@ -140,18 +140,38 @@ fn follower_waits_for_the_repair_of_a_retried_binding() {
         true => node.address.to_string(),
         false => listener.local_addr().unwrap().to_string(),
     };
-    let addresses = Vec::from_iter(cluster.ledgers.iter().zip(&silent_listeners).map(get_address));
+    let mut addresses =
+        Vec::from_iter(cluster.ledgers.iter().zip(&silent_listeners).map(get_address));
+    // A starting signer needs a second replica. Afterwards it reaches only the follower.
+    let relay = tokio::runtime::Runtime::new().unwrap();
+    addresses[(leader + 2) % 3] = relay.block_on(start_relay(intact.address)).to_string();
     for signer in &cluster.signers {
         signer.edit_config([("ledgers", addresses.clone().into())]);
         signer.restart();
     }
     cluster.wait_until_ready();
+    drop(relay);
     wait_until("the follower's lookup has failed", || {
         flip_binding_bit(follower, "round-0-7");
         recorded.assert_retries_match(1);
         assert_repaired(follower, intact);
         follower.read_log().contains("a request waits for the repair").then_some(())
     });
+}
+
+/// Forwards the connections to the returned address to `target`, until the runtime ends.
+async fn start_relay(target: std::net::SocketAddr) -> std::net::SocketAddr {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut inbound, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                let mut outbound = tokio::net::TcpStream::connect(target).await?;
+                tokio::io::copy_bidirectional(&mut inbound, &mut outbound).await
+            });
+        }
+    });
+    address
 }
 
 #[test]

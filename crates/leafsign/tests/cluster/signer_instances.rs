@@ -96,7 +96,10 @@ fn invent_mark(cluster: &Cluster, signer: &Node) {
     signer.start();
 }
 
-fn assert_invented_mark_stops_only_its_signer(fixture: &Fixture) {
+#[test]
+fn invented_mark_stops_only_its_signer() {
+    let fixture = Fixture::start_with(create_builder().signer_count(2), "h10w4");
+    wait_for_version_5(&fixture.cluster);
     let (cluster, signer) = (&fixture.cluster, fixture.cluster.get_signer(1));
     invent_mark(cluster, signer);
     wait_until("the status names the signer", || {
@@ -119,28 +122,39 @@ fn assert_invented_mark_stops_only_its_signer(fixture: &Fixture) {
 }
 
 #[test]
-fn invented_mark_does_not_seal_the_ledger() {
-    let fixture = Fixture::start_with(create_builder().signer_count(2), "h10w4");
-    wait_for_version_5(&fixture.cluster);
-    assert_invented_mark_stops_only_its_signer(&fixture);
-}
-
-#[test]
 #[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
-fn missing_mark_of_a_signer_of_the_previous_release_is_reported() {
-    let builder = ClusterBuilder::new(get_previous_binary()).signer_count(2);
+fn signer_of_the_previous_release_reveals_a_rollback_of_the_replicas_and_the_store() {
+    let builder = ClusterBuilder::new(get_previous_binary()).signer_count(1);
     let mut fixture = Fixture::start_with(builder, "h10w4");
     fixture.cluster.upgrade_replicas(env!("CARGO_BIN_EXE_leafsign").as_ref());
-    wait_for_version_5(&fixture.cluster);
-    // The signers still run the previous release, and decode each reply with a key's status.
-    fixture.sign_on(1, "old-signer").unwrap();
+    let cluster = &fixture.cluster;
+    wait_for_version_5(cluster);
+    // The signer still runs the previous release, and decodes each reply with a key's status.
     fixture.run_shell("leafsign key update key --held-leaves 1; leafsign key list");
-    let (cluster, previous_binary) = (&mut fixture.cluster, get_previous_binary());
-    let old = cluster.signers.remove(1);
-    let ports = [old.address.port(), old.metrics_address.port()];
-    assert!(old.terminate().success());
-    cluster.signers.push(Node::new(&previous_binary, cluster.directory(), &old.name, ports));
-    cluster.get_signer(1).start();
-    cluster.wait_for_signers(&[cluster.get_signer(1)]);
-    assert_invented_mark_stops_only_its_signer(&fixture);
+    let (store, store_copy) =
+        (cluster.get_store_directory(), cluster.directory().join("store-copy"));
+    for replica in &cluster.ledgers {
+        replica.wait_for_checkpoint();
+    }
+    cluster.ledgers.iter().for_each(|replica| replica.pause());
+    copy_directory(&store, &store_copy);
+    for replica in &cluster.ledgers {
+        copy_directory(&replica.data_dir, &replica.get_copy_path("old"));
+    }
+    cluster.ledgers.iter().for_each(|replica| replica.resume());
+    fixture.sign_on(0, "lost").unwrap();
+
+    cluster.ledgers.iter().for_each(Node::kill);
+    copy_directory(&store_copy, &store);
+    cluster.ledgers.iter().for_each(|replica| replica.restore_data("old"));
+    cluster.ledgers.iter().for_each(Node::start);
+    // The signer has run throughout, but is no witness that nothing was lost.
+    wait_until("the ledger waits for the operator, and the status names the signer", || {
+        let status = cluster.get_cluster_status();
+        assert!(status["state"] == "sealed" || status["state"] == "unavailable", "{status}");
+        let has_warning = status["warnings"].to_string().contains("unauthenticated mark");
+        (status["state"] == "sealed" && has_warning).then_some(())
+    });
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(cluster.get_cluster_status()["state"], "sealed");
 }

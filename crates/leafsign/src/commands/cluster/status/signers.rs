@@ -13,7 +13,7 @@ pub struct SignerRow {
     pub status: SignerStatus,
     /// Of its HTTPS API. `None` if it is not connected, or if release 0.4.0 is involved.
     pub address: Option<SocketAddr>,
-    /// Whether a replica refuses it for an unauthenticated mark that the history lacks.
+    /// Whether the ledger lacks its unauthenticated mark, and therefore refuses it.
     pub has_missing_mark: bool,
     /// `None` from a replica of release 0.4.0.
     #[serde(skip)]
@@ -77,9 +77,12 @@ fn merge_instances(views: &[Vec<SignerRow>]) -> Vec<SignerRow> {
     if rows.is_empty() {
         rows.push(fullest[0].clone());
     }
+    // A real mark of this history is in the logs of a majority, and one replica may only lag.
     for row in &mut rows {
-        let mut same_rows = views.iter().flatten().filter(|it| it.session_id == row.session_id);
-        row.has_missing_mark = same_rows.any(|it| it.has_missing_mark);
+        let same_rows =
+            views.iter().flatten().filter(|it| it.session_id == row.session_id && it.is_connected);
+        let flags = Vec::from_iter(same_rows.map(|it| it.has_missing_mark));
+        row.has_missing_mark = 2 * flags.len() > views.len() && !flags.contains(&false);
     }
     // The first row also gets the leaves of the sessions without one.
     let count_leased = |rows: &[SignerRow]| rows.iter().map(|row| row.status.leased).sum::<u64>();
