@@ -11,7 +11,7 @@ use std::ffi::OsString;
 
 use clap::ValueEnum;
 use leafsign_cli::formats::{Prehash, PrehashOption, convert_signature_to_hss, derive_message};
-use leafsign_formats::{decode_public_key, decode_signature};
+use leafsign_formats::decode_signature;
 use leafsign_lms::HssPublicKey;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -47,7 +47,8 @@ fn verify(
 }
 
 fn parse_public_key(bytes: &[u8]) -> PyResult<Vec<u8>> {
-    decode_public_key(bytes).map_err(|error| PyValueError::new_err(format!("public_key: {error}")))
+    leafsign_cli::formats::parse_public_key(bytes)
+        .map_err(|error| PyValueError::new_err(format!("public_key: {error}")))
 }
 
 /// Parses `value` like the command line's option of the same `name`.

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use clap::ValueEnum;
 use leafsign_client::{Client, Error, Message};
 use leafsign_lms::{HssPublicKey, HssSignature, verify_lms};
+use leafsign_pkix::create_signed_attributes;
 use leafsign_protocol::admin::KeyStatus;
 use leafsign_protocol::audit::{AuditQuery, AuditRecord};
 use leafsign_protocol::{KeyLeafIndex, MessageDigest};
@@ -22,7 +23,7 @@ const QUEUED_PAGE_COUNT: usize = 3;
 /// A file in every form in which `sign` can have sent it.
 pub struct SearchedFile {
     content: Message,
-    /// One for each [`Prehash`].
+    /// One for each value of `--prehash`, starting with SHA-256.
     digests: Vec<Bytes>,
 }
 
@@ -55,7 +56,8 @@ impl SearchedFile {
     }
 
     fn is_signed_by(&self, public_key: &[u8], signature: &[u8]) -> anyhow::Result<bool> {
-        let digests = Vec::from_iter(self.digests.iter().cloned().map(Message::from));
+        let mut digests = Vec::from_iter(self.digests.iter().cloned().map(Message::from));
+        digests.push(create_signed_attributes(&self.digests[0]).into());
         for message in digests.iter().chain([&self.content]) {
             if Message::verify_signature(message, public_key, signature)?.is_ok() {
                 return Ok(true);
@@ -68,9 +70,15 @@ impl SearchedFile {
 /// Returns every `digest` that a record can have if `file_digest` is a [`Prehash`] of the
 /// signed file. A record holds the SHA-256 of the message, which with `--prehash` is `file_digest`.
 pub fn list_record_digests(file_digest: &[u8]) -> Vec<String> {
-    let unhashed =
-        (file_digest.len() == size_of::<MessageDigest>()).then(|| hex::encode(file_digest));
-    unhashed.into_iter().chain([hex::encode(MessageDigest::from_message(file_digest).0)]).collect()
+    let hash_message = |message: &[u8]| hex::encode(MessageDigest::from_message(message).0);
+    let mut digests = vec![hash_message(file_digest)];
+    if file_digest.len() == size_of::<MessageDigest>() {
+        digests.extend([
+            hex::encode(file_digest),
+            hash_message(&create_signed_attributes(file_digest)),
+        ]);
+    }
+    digests
 }
 
 /// Finds the key among `keys` that made the signature at `path`. Without `file`, only the
@@ -80,7 +88,7 @@ pub fn find_signed_leaf(
     file: Option<&SearchedFile>,
     keys: Vec<KeyStatus>,
 ) -> anyhow::Result<SignedLeaf> {
-    let (signature, mut leaves) = (read_signature(path)?, Vec::new());
+    let (signature, mut leaves) = (read_signature(path)?.hss_signature, Vec::new());
     for key in keys {
         let public_key = hex::decode(&key.public_key).context("invalid reply: public_key")?;
         let parsed_key = HssPublicKey::parse(&public_key)?;

@@ -12,6 +12,7 @@ use leafsign_formats::{
     format_c_array,
 };
 use leafsign_lms::{HssPublicKey, encode_hss_prefix};
+use leafsign_pkix::{CmsSignature, SignedDocument, create_signed_attributes, read_certificate_key};
 use leafsign_protocol::DeviceProfile;
 use sha2::digest::DynDigest;
 use sha2::{Sha256, Sha384, Sha512};
@@ -26,6 +27,9 @@ pub enum Prehash {
     Sha256,
     Sha384,
     Sha512,
+    /// The signed attributes of CMS, which contain the SHA-256.
+    #[value(skip)]
+    CmsAttributes,
 }
 
 /// A value of `sign --prehash`.
@@ -108,6 +112,7 @@ impl Prehash {
             Self::Sha256 => "sha256",
             Self::Sha384 => "sha384",
             Self::Sha512 => "sha512",
+            Self::CmsAttributes => "cms",
         }
     }
 
@@ -115,19 +120,24 @@ impl Prehash {
     pub fn compute_digest(self, message: &Message) -> Result<Bytes, leafsign_client::Error> {
         let mut hasher = self.create_hasher();
         message.read_chunks(|chunk| hasher.update(chunk))?;
-        Ok(finish_digest(hasher))
+        Ok(self.create_message(finish_digest(hasher)))
     }
 
     /// Returns the digest of a stream, which needs no temporary copy. Blocks.
     pub fn compute_stream_digest(self, path: &Path) -> anyhow::Result<Bytes> {
         let mut hasher = self.create_hasher();
         read_stream(path, |chunk| hasher.update(chunk))?;
-        Ok(finish_digest(hasher))
+        Ok(self.create_message(finish_digest(hasher)))
+    }
+
+    /// Returns the message that is signed for a file with `digest`.
+    pub fn create_message(self, digest: Bytes) -> Bytes {
+        if self == Self::CmsAttributes { create_signed_attributes(&digest).into() } else { digest }
     }
 
     pub fn create_hasher(self) -> Box<dyn DynDigest> {
         match self {
-            Self::Sha256 => Box::new(Sha256::default()),
+            Self::Sha256 | Self::CmsAttributes => Box::new(Sha256::default()),
             Self::Sha384 => Box::new(Sha384::default()),
             Self::Sha512 => Box::new(Sha512::default()),
         }
@@ -198,14 +208,25 @@ pub fn list_signed_files(paths: &[PathBuf]) -> Vec<&PathBuf> {
 
 /// Reads a public key in any supported format, and returns the raw HSS public key.
 pub fn read_public_key(path: &Path) -> anyhow::Result<Vec<u8>> {
-    let read_key = || anyhow::Ok(decode_public_key(&read_small_file(path)?)?);
+    let read_key = || parse_public_key(&read_small_file(path)?);
     read_key().with_context(|| format!("public key {}", path.display()))
 }
 
-/// Reads a signature in any supported encoding, and returns its HSS or bare LMS bytes.
-pub fn read_signature(path: &Path) -> anyhow::Result<Vec<u8>> {
-    let read_bytes = || anyhow::Ok(decode_signature(&read_small_file(path)?)?);
-    read_bytes().with_context(|| format!("signature {}", path.display()))
+/// Like [`read_public_key`], for a file's `bytes`. A certificate stands for its key.
+pub fn parse_public_key(bytes: &[u8]) -> anyhow::Result<Vec<u8>> {
+    match decode_public_key(bytes) {
+        Err(_) if !SignedDocument::parse_file(bytes).is_empty() => Ok(read_certificate_key(bytes)?),
+        result => Ok(result?),
+    }
+}
+
+/// Reads a signature in any supported encoding. A plain one has no attributes, and may be bare LMS.
+pub fn read_signature(path: &Path) -> anyhow::Result<CmsSignature> {
+    let signature = read_small_file(path).and_then(|bytes| match decode_signature(&bytes) {
+        Ok(hss_signature) => Ok(CmsSignature { hss_signature, signed_attributes: None }),
+        Err(error) => Ok(CmsSignature::parse_file(&bytes).ok_or(error)??),
+    });
+    signature.with_context(|| format!("signature {}", path.display()))
 }
 
 /// Returns `signature` in HSS form. Without a `format`, its length decides.

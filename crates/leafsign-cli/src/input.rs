@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use clap::builder::{PathBufValueParser, TypedValueParser};
 
 use crate::UsageError;
@@ -54,4 +54,14 @@ pub fn read_small_file(path: &Path) -> anyhow::Result<Vec<u8>> {
 pub fn parse_pair(text: &str) -> Result<(String, String), &'static str> {
     let (name, value) = text.split_once('=').ok_or("expected NAME=VALUE")?;
     Ok((name.into(), value.into()))
+}
+
+/// Reads and parses a small file. An error names its `role` and its path.
+pub fn read_file<T, E: Into<anyhow::Error>>(
+    role: &str,
+    path: &Path,
+    parse: fn(&[u8]) -> Result<T, E>,
+) -> anyhow::Result<T> {
+    let result = read_small_file(path).and_then(|bytes| parse(&bytes).map_err(Into::into));
+    result.with_context(|| format!("{role} {}", path.display()))
 }

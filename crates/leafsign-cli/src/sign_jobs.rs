@@ -13,6 +13,7 @@ use futures_util::stream::FuturesUnordered;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use leafsign_client::{BatchRequest, Client, Error, FileVersion, Message, MessageFile, Signature};
 use leafsign_lms::{HssPublicKey, HssSignature};
+use leafsign_pkix::CmsSigner;
 use leafsign_protocol::{Attributes, ErrorCode, KeyLeafIndex};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -52,6 +53,8 @@ pub struct SignOptions {
     /// Only for a single file.
     pub request_id: Option<String>,
     pub settings: SignSettings,
+    /// With [`Prehash::CmsAttributes`], wraps each signature.
+    pub cms_signer: Option<Arc<CmsSigner>>,
     /// The file of the pinned public key.
     pub public_key_path: Option<PathBuf>,
 }
@@ -72,7 +75,8 @@ pub struct FileError {
 }
 
 pub type FileResult = Result<SignedFile, FileError>;
-type SignResult = Result<Signature, FileError>;
+/// A signature, with the message that it signs.
+type SignResult = Result<(Signature, Message), FileError>;
 
 impl From<anyhow::Error> for FileError {
     fn from(error: anyhow::Error) -> Self {
@@ -239,6 +243,7 @@ impl FileSigner<'_> {
         };
         self.detect_outage(baseline_count, &results);
         let (settings, outputs) = (self.options.settings, jobs.to_vec());
+        let cms_signer = self.options.cms_signer.clone();
         // The client has verified each signature, so it has the public key.
         let public_key = match results.iter().any(Result::is_ok) {
             true => client.get_public_key(&self.options.key).await.unwrap_or_default(),
@@ -248,7 +253,9 @@ impl FileSigner<'_> {
             outputs
                 .into_iter()
                 .zip(results)
-                .map(|(job, result)| write_signature(job, result?, settings, &public_key))
+                .map(|(job, result)| {
+                    write_signature(job, result?, settings, cms_signer.as_deref(), &public_key)
+                })
                 .collect()
         };
         let results =
@@ -276,7 +283,11 @@ impl FileSigner<'_> {
         self.signature_count_at_timeout.store(signature_count, Ordering::Relaxed);
     }
 
-    async fn sign_single_file(&self, client: &Client, job: &FileJob) -> anyhow::Result<Signature> {
+    async fn sign_single_file(
+        &self,
+        client: &Client,
+        job: &FileJob,
+    ) -> anyhow::Result<(Signature, Message)> {
         let SignOptions { key, request_id, settings, .. } = self.options;
         let (client, input) =
             (client.with_annotations(job.annotations.clone())?, job.input.clone());
@@ -284,7 +295,10 @@ impl FileSigner<'_> {
             && !settings.is_prehash_implied
         {
             let digest = spawn_blocking(move || prehash.compute_stream_digest(&input)).await??;
-            return Ok(client.sign(key, request_id.as_deref(), digest).await?);
+            return Ok((
+                client.sign(key, request_id.as_deref(), digest.clone()).await?,
+                digest.into(),
+            ));
         }
         let file = Arc::new(open_message_file(&input)?);
         settings.check_input_len(input.display(), file.get_len())?;
@@ -293,7 +307,7 @@ impl FileSigner<'_> {
             if let Some(prehash) = settings.prehash {
                 message = spawn_blocking(move || prehash.compute_digest(&message)).await??.into();
             }
-            Ok(client.sign(key, request_id.as_deref(), message).await?)
+            Ok((client.sign(key, request_id.as_deref(), message.clone()).await?, message))
         };
         self.show_read_progress(&file, sign).await
     }
@@ -316,9 +330,11 @@ impl FileSigner<'_> {
         let reply = client.sign_annotated_batch(&self.options.key, &requests, &annotations).await;
         let mut signatures =
             reply.unwrap_or_else(|error| vec![Err(error); requests.len()]).into_iter();
-        let results = messages
-            .into_iter()
-            .map(|message| message.and_then(|_| signatures.next().expect("one per request")));
+        let results = messages.into_iter().map(|message| {
+            message.and_then(|message| {
+                Ok((signatures.next().expect("one per request")?, message.into()))
+            })
+        });
         results.map(|result| result.map_err(|error| self.record_error(error.into()))).collect()
     }
 
@@ -371,15 +387,21 @@ fn read_message(path: PathBuf, prehash: Option<Prehash>) -> Result<Bytes, Error>
 
 fn write_signature(
     FileJob { input, output: path, version, .. }: FileJob,
-    signature: Signature,
+    (signature, message): (Signature, Message),
     settings: SignSettings,
+    cms_signer: Option<&CmsSigner>,
     public_key: &[u8],
 ) -> FileResult {
     // A digest or a small file is read only once, before its request.
     if version.is_some() && version != input.metadata().ok().as_ref().map(FileVersion::from) {
         return Err(anyhow::anyhow!("the file changed while it was being signed").into());
     }
-    let bytes = settings.encode_signature(&signature.bytes).map_err(anyhow::Error::from)?;
+    let bytes = match (cms_signer, message) {
+        (Some(signer), Message::Bytes(attributes)) => {
+            &signer.encode_signature(&attributes, &signature.bytes).map_err(anyhow::Error::from)?
+        }
+        _ => settings.encode_signature(&signature.bytes).map_err(anyhow::Error::from)?,
+    };
     if is_standard_output(&path) || !is_file_equal(&path, bytes) {
         write_file(&path, bytes)?;
     }

@@ -14,6 +14,7 @@ pub use crate::c_array::format_c_array;
 pub use crate::key_info::{HSS_ALGORITHM, create_key_info, unwrap_key_info};
 use crate::key_info::{decode_key_info, encode_key_info};
 use crate::text::{Content, decode_if_text};
+pub use crate::text::{decode_documents, encode_pem};
 
 const SEQUENCE_TAG: u8 = 0x30;
 const BIT_STRING_TAG: u8 = 0x03;
@@ -46,7 +47,7 @@ pub enum FormatError {
          another kind of key"
     )]
     Der,
-    #[error("the signature is a DER value, such as CMS; extract the HSS or LMS signature from it")]
+    #[error("the signature is a DER value, and not the bytes of an HSS or LMS signature")]
     DerSignature,
     #[error("the file is empty")]
     Empty,
@@ -75,11 +76,7 @@ pub fn encode_public_key(
         PublicKeyFormat::Lms if parsed.level_count() == 1 => parsed.top().as_bytes().into(),
         PublicKeyFormat::Lms => return Err(FormatError::MultipleLevels),
         PublicKeyFormat::Der => encode_key_info(public_key),
-        PublicKeyFormat::Pem => {
-            let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
-            pem::encode_config(&pem::Pem::new(PEM_LABEL, encode_key_info(public_key)), config)
-                .into()
-        }
+        PublicKeyFormat::Pem => encode_pem(PEM_LABEL, encode_key_info(public_key)),
     })
 }
 

@@ -79,12 +79,33 @@ fn find_json_value<'a>(document: &'a Value, content: &Content) -> Result<&'a str
     value.ok_or(FormatError::Json { member: content.json_members[0] })
 }
 
-fn decode_pem(text: &str, label_suffix: &str) -> Result<Vec<u8>, FormatError> {
+pub fn encode_pem(label: &str, der: Vec<u8>) -> Vec<u8> {
+    let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+    pem::encode_config(&pem::Pem::new(label, der), config).into()
+}
+
+/// Returns the DER values of a file: each PEM block, or else its one value in any encoding.
+pub fn decode_documents(bytes: &[u8]) -> Result<Vec<Vec<u8>>, FormatError> {
+    const DOCUMENT: Content = Content { pem_label_suffix: "", json_members: &["certificate"] };
+    match convert_to_text(bytes) {
+        Some(text) if text.contains("-----BEGIN") => match parse_pem_blocks(&text)? {
+            blocks if blocks.is_empty() => Err(FormatError::Pem("the block has no end".into())),
+            blocks => Ok(blocks.into_iter().map(pem::Pem::into_contents).collect()),
+        },
+        _ => Ok(vec![decode_if_text(bytes, &DOCUMENT)?]),
+    }
+}
+
+fn parse_pem_blocks(text: &str) -> Result<Vec<pem::Pem>, FormatError> {
     // The parser takes everything before a blank line for headers, so blank lines are kept only
     // if the block is no Base64 without them.
     let lines: Vec<_> = text.lines().filter(|line| !line.trim().is_empty()).collect();
-    let blocks = (pem::parse_many(lines.join("\n")).or_else(|_| pem::parse_many(text)))
-        .map_err(|error| FormatError::Pem(error.to_string()))?;
+    (pem::parse_many(lines.join("\n")).or_else(|_| pem::parse_many(text)))
+        .map_err(|error| FormatError::Pem(error.to_string()))
+}
+
+fn decode_pem(text: &str, label_suffix: &str) -> Result<Vec<u8>, FormatError> {
+    let blocks = parse_pem_blocks(text)?;
     let matches: Vec<_> =
         blocks.iter().filter(|block| block.tag().ends_with(label_suffix)).collect();
     match matches.as_slice() {

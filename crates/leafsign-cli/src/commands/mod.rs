@@ -2,6 +2,7 @@
 
 mod audit;
 mod caliptra;
+mod certificate;
 mod key;
 mod login;
 mod sign;
@@ -21,6 +22,9 @@ pub enum ClientCommand {
     Sign(sign::Args),
     /// Verify a signature offline
     Verify(verify::Args),
+    /// Create X.509 certificates and certificate requests
+    #[command(subcommand)]
+    Certificate(certificate::Action),
     /// Sign and verify Caliptra's firmware bundles
     #[command(subcommand)]
     Caliptra(caliptra::Action),
@@ -48,6 +52,9 @@ impl ClientCommand {
         match self {
             Self::Sign(args) => sign::run(args, options),
             Self::Verify(args) => verify::run(args, options),
+            Self::Certificate(action) => run_with_client(options, async |client| {
+                certificate::run(&client, action, options).await
+            }),
             Self::Caliptra(action) => caliptra::run(action, options),
             Self::Key(action) => {
                 run_with_client(options, async |client| key::run(&client, action, options).await)

@@ -8,6 +8,7 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use indicatif::HumanCount;
 use leafsign_client::Client;
+use leafsign_pkix::CmsSigner;
 use leafsign_protocol::limits::{ATTEMPT_TIMEOUT, MAX_ANNOTATION_VALUE_LEN};
 use leafsign_protocol::request_id::check_id_text;
 use leafsign_protocol::{Attributes, DeviceProfile, ErrorCode};
@@ -15,10 +16,9 @@ use serde_json::json;
 
 use crate::connection::run_with_client;
 use crate::formats::{
-    PrehashOption, SignatureFormat, is_stream, list_signed_files, read_public_key,
+    Prehash, PrehashOption, SignatureFormat, is_stream, list_signed_files, read_public_key,
 };
-use crate::input::is_standard_input;
-use crate::input::parse_pair;
+use crate::input::{is_standard_input, parse_pair, read_file};
 use crate::output::{is_standard_output, print_result, reserve_standard_output};
 use crate::output_file::check_outputs;
 use crate::platform::is_mount_point;
@@ -51,7 +51,10 @@ pub struct Args {
     prehash: Option<PrehashOption>,
     /// The format of the signatures [default: hss, or that of the key's profile]
     #[arg(long, ignore_case = true)]
-    format: Option<SignatureFormat>,
+    format: Option<FormatOption>,
+    /// For --format cms: the key's certificate, which those of its issuers may follow
+    #[arg(long, value_name = "FILE", required_if_eq("format", "cms"), conflicts_with_all = ["prehash", "public_key"])]
+    certificate: Option<PathBuf>,
     /// Verify against this public key instead of the one that the cluster reports
     #[arg(long, value_name = "FILE")]
     public_key: Option<PathBuf>,
@@ -61,18 +64,32 @@ pub struct Args {
     annotations: Vec<(String, String)>,
 }
 
+#[derive(Clone, Copy, Eq, PartialEq, clap::ValueEnum)]
+enum FormatOption {
+    /// HSS signature of RFC 8554
+    Hss,
+    /// Bare LMS signature, for keys with one level
+    Lms,
+    /// Detached CMS signature of RFC 9708, in DER
+    Cms,
+}
+
 pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
     args.output.as_deref().inspect(|path| reserve_standard_output(path));
     let jobs = create_jobs(&args)?;
+    let cms_options =
+        args.certificate.as_deref().map(|path| create_cms_options(&args, path)).transpose()?;
     run_with_client(options, async |client| {
-        let results = match sign_without_profile(&client, &jobs, &args).await {
-            Some(results) => results,
-            None => {
-                let profile = resolve_profile(&client, &args).await?;
-                let sign_options = create_sign_options(&args, profile);
-                check_sign_options(&client, &jobs, &sign_options).await?;
-                sign_files(&client, &jobs, sign_options).await
-            }
+        let results = if let Some((sign_options, public_key)) = cms_options {
+            client.pin_public_key(&args.key, public_key);
+            sign_files(&client, &jobs, sign_options).await
+        } else if let Some(results) = sign_without_profile(&client, &jobs, &args).await {
+            results
+        } else {
+            let profile = resolve_profile(&client, &args).await?;
+            let sign_options = create_sign_options(&args, profile);
+            check_sign_options(&client, &jobs, &sign_options).await?;
+            sign_files(&client, &jobs, sign_options).await
         };
         let exit_code = report_results(&jobs, &results, options);
         if let Some(warning) = describe_low_key(&client, &args.key, &results).await {
@@ -160,7 +177,7 @@ fn check_outputs_are_distinct(jobs: &[FileJob], args: &Args) -> Result<(), Usage
             None => Some((get_inode(path.parent()?)?, Some(path.file_name()?.to_owned()))),
         }
     };
-    let paths = jobs.iter().map(|job| &job.input).chain(&args.public_key);
+    let paths = jobs.iter().map(|job| &job.input).chain(&args.public_key).chain(&args.certificate);
     let inputs: HashMap<_, _> =
         paths.filter_map(|path| Some((resolve_file(path)?, path))).collect();
     let option = if args.output.is_some() { "--output " } else { "" };
@@ -197,7 +214,7 @@ async fn sign_without_profile(
     if byte_count > MAX_GROUP_BYTE_COUNT
         || is_profile_unused
         || args.public_key.is_some()
-        || args.format == Some(SignatureFormat::Lms)
+        || args.format == Some(FormatOption::Lms)
     {
         return None;
     }
@@ -230,12 +247,30 @@ async fn resolve_profile(client: &Client, args: &Args) -> anyhow::Result<Option<
 }
 
 fn create_sign_options(args: &Args, profile: Option<DeviceProfile>) -> SignOptions {
+    let format = args.format.map(|format| match format {
+        FormatOption::Hss | FormatOption::Cms => SignatureFormat::Hss,
+        FormatOption::Lms => SignatureFormat::Lms,
+    });
     SignOptions {
         key: args.key.clone(),
         request_id: args.request_id.clone(),
-        settings: SignSettings::new(args.prehash, args.format, profile),
+        settings: SignSettings::new(args.prehash, format, profile),
+        cms_signer: None,
         public_key_path: args.public_key.clone(),
     }
+}
+
+/// Also returns the public key of the certificate at `path`.
+fn create_cms_options(args: &Args, path: &Path) -> anyhow::Result<(SignOptions, Vec<u8>)> {
+    if args.format != Some(FormatOption::Cms) {
+        return Err(UsageError("--certificate needs --format cms".into()).into());
+    }
+    let signer = read_file("certificate", path, CmsSigner::from_certificates)?;
+    let public_key = signer.public_key.clone();
+    let mut options = create_sign_options(args, None);
+    options.settings.prehash = Some(Prehash::CmsAttributes);
+    (options.cms_signer, options.public_key_path) = (Some(signer.into()), Some(path.into()));
+    Ok((options, public_key))
 }
 
 /// Refuses an input that may be a digest already, and a format that the key lacks.

@@ -3,12 +3,13 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
 use leafsign_client::{Message, MessageFile};
 use leafsign_lms::{
     HssPublicKey, HssSignature, KeyParams, MessageDigest, MessageHasher, VerifyError, VerifyJob,
     verify_hss_batch,
 };
+use leafsign_pkix::{CmsSignature, SignedDocument};
 use leafsign_protocol::{KeyLeafIndex, Sectors};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -17,7 +18,7 @@ use crate::formats::{
     MESSAGE_FORMS, Prehash, SignatureFormat, convert_signature_to_hss, derive_message,
     finish_digest, is_stream, list_signed_files, read_public_key, read_signature, read_stream,
 };
-use crate::input::is_standard_input;
+use crate::input::{is_standard_input, read_small_file};
 use crate::output::print_result;
 use crate::{GlobalOptions, UsageError};
 
@@ -27,7 +28,7 @@ const MAX_STREAM_COPY_BYTES: usize = 4 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The public key: raw HSS, bare LMS, DER or PEM, also in Base64 or hexadecimal
+    /// The public key: raw HSS, bare LMS, DER, PEM or a certificate, also in Base64 or hexadecimal
     #[arg(long, value_name = "FILE")]
     public_key: PathBuf,
     /// The signature of a single file; FILE.sig by default
@@ -42,7 +43,7 @@ pub struct Args {
     /// The `--recovery-leaves` that the key was created with, for the reported generation
     #[arg(long, value_name = "N")]
     recovery_leaves: Option<u64>,
-    /// The signed files; - is standard input
+    /// The signed files; - is standard input. A certificate or a request needs no FILE.sig
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
 }
@@ -129,16 +130,36 @@ fn check_arguments(args: &Args) -> Result<(), UsageError> {
 
 impl Verifier<'_> {
     fn hash_file(&self, path: &Path) -> anyhow::Result<HashedFile> {
-        let file = (!is_stream(path)).then(|| MessageFile::open(path)).transpose()?;
+        let mut file =
+            (!is_stream(path)).then(|| MessageFile::open(path)).transpose()?.map(Message::from);
         let default_path = path.with_added_extension("sig");
-        let signature = read_signature(self.args.signature.as_ref().unwrap_or(&default_path))?;
+        let (signature, signed_attributes) =
+            match read_signature(self.args.signature.as_ref().unwrap_or(&default_path)) {
+                Ok(CmsSignature { hss_signature, signed_attributes }) => {
+                    (hss_signature, signed_attributes)
+                }
+                Err(error) if self.args.signature.is_some() || default_path.exists() => {
+                    return Err(error);
+                }
+                Err(error) => {
+                    let (signed_part, signature) = read_document(path).ok_or(error)??;
+                    file = Some(signed_part.into());
+                    (signature, None)
+                }
+            };
+        ensure!(
+            signed_attributes.is_none() || self.args.prehash.is_none(),
+            "a CMS signature takes no --prehash"
+        );
         let signature = convert_signature_to_hss(signature, self.args.format, &self.parsed_key)?;
         let parsed_signature = HssSignature::parse(&self.parsed_key, &signature)
             .map_err(|error| anyhow!("invalid signature: {error}"))?;
         let leaf_index = parsed_signature.compute_key_leaf_index();
         let generation = find_generation(&parsed_signature, self.args.recovery_leaves)?;
         let mut hasher = MessageHasher::for_hss_signature(self.public_key, &signature)?;
-        let mut prehasher = self.args.prehash.map(Prehash::create_hasher);
+        let mut prehasher = (signed_attributes.as_ref().map(|_| Prehash::Sha256))
+            .or(self.args.prehash)
+            .map(Prehash::create_hasher);
         let mut consume = |chunk: &[u8]| match &mut prehasher {
             Some(prehasher) => prehasher.update(chunk),
             None => hasher.update(chunk),
@@ -154,8 +175,16 @@ impl Verifier<'_> {
                 }
             })?,
         }
-        if let Some(prehasher) = prehasher {
-            hasher.update(&finish_digest(prehasher));
+        match (prehasher.map(finish_digest), signed_attributes) {
+            (Some(digest), Some((attributes, signed_digest))) => {
+                ensure!(
+                    digest == signed_digest,
+                    "invalid signature: the CMS signature has another file's digest"
+                );
+                hasher.update(&attributes);
+            }
+            (Some(digest), None) => hasher.update(&digest),
+            (None, _) => {}
         }
         let stream_copy = stream_copy.map(Message::from);
         Ok(HashedFile { signature, leaf_index, generation, digest: hasher.finish(), stream_copy })
@@ -208,6 +237,19 @@ impl Verifier<'_> {
             None => String::new(),
         };
         format!("invalid signature: {error}{advice}")
+    }
+}
+
+/// Returns the signed part and the signature of a certificate or a request, or `None` for any other file.
+fn read_document(path: &Path) -> Option<anyhow::Result<(Vec<u8>, Vec<u8>)>> {
+    let bytes = (!is_stream(path)).then(|| read_small_file(path))?.ok()?;
+    match &SignedDocument::parse_file(&bytes)[..] {
+        [] => None,
+        [document] => Some(document.split_signature().map_err(Into::into)),
+        documents => Some(Err(anyhow!(
+            "the file has {} certificates or requests; verify each by itself",
+            documents.len()
+        ))),
     }
 }
 

@@ -1,0 +1,81 @@
+//! Certificate requests (PKCS #10).
+
+use der::Encode;
+use leafsign_formats::{HSS_ALGORITHM, create_key_info, decode_documents, unwrap_key_info};
+use x509_cert::name::Name;
+use x509_cert::request::{CertReq, CertReqInfo};
+use x509_cert::spki::SubjectPublicKeyInfoOwned;
+use x509_parser::certification_request::X509CertificationRequest;
+use x509_parser::prelude::FromDer;
+
+use crate::{DocumentKind, Error, SignedDocument, UnsignedDocument, decode_der};
+
+/// A name, and a key that its holder has shown to be its own.
+pub struct Subject {
+    pub(crate) name: Name,
+    pub(crate) key_info: SubjectPublicKeyInfoOwned,
+}
+
+impl Subject {
+    /// `name` has the syntax of RFC 4514. The caller will sign with `public_key`, a raw HSS key.
+    pub fn new(name: &str, public_key: &[u8]) -> Result<Self, Error> {
+        let parsed_name =
+            remove_separator_spaces(name).parse().ok().filter(|name: &Name| !name.is_empty());
+        let name = parsed_name.ok_or_else(|| {
+            Error::Unusable(format!(
+                "the subject {name:?} is no distinguished name: use the form \"CN=Firmware,O=Example,C=DE\", \
+                 with \\, for a comma in a value"
+            ))
+        })?;
+        Ok(Self { name, key_info: create_key_info(public_key) })
+    }
+
+    /// Reads a request's file, and verifies its signature. The requested extensions are ignored.
+    pub fn from_request(bytes: &[u8]) -> Result<Self, Error> {
+        let [der] = &decode_documents(bytes)?[..] else {
+            return Err(Error::Unusable(
+                "the file has several PEM blocks, expected one request".into(),
+            ));
+        };
+        let CertReq { info, algorithm, .. } = decode_der("certificate request", der)?;
+        if algorithm == HSS_ALGORITHM {
+            let document = SignedDocument::from_der(der).expect("it is a request");
+            document.verify_signature(unwrap_key_info(&info.public_key)?)?;
+        } else {
+            let request = X509CertificationRequest::from_der(der).map_err(Into::into);
+            request.and_then(|(_, request)| request.verify_signature()).map_err(|error| {
+                Error::Unusable(format!(
+                    "cannot verify its signature of algorithm {}: {error}",
+                    algorithm.oid
+                ))
+            })?;
+        }
+        if info.subject.is_empty() {
+            return Err(Error::Unusable("its subject is empty".into()));
+        }
+        Ok(Self { name: info.subject, key_info: info.public_key })
+    }
+}
+
+/// RFC 4514 allows no space after a separating comma, but most tools print one.
+fn remove_separator_spaces(name: &str) -> String {
+    let (mut result, mut is_escaped, mut follows_separator) = (String::new(), false, true);
+    for character in name.chars() {
+        if !(follows_separator && character == ' ') {
+            result.push(character);
+            follows_separator = character == ',' && !is_escaped;
+            is_escaped = character == '\\' && !is_escaped;
+        }
+    }
+    result
+}
+
+pub fn create_request(subject: Subject) -> Result<UnsignedDocument, Error> {
+    let info = CertReqInfo {
+        version: Default::default(),
+        subject: subject.name,
+        public_key: subject.key_info,
+        attributes: Default::default(),
+    };
+    Ok(UnsignedDocument { kind: DocumentKind::Request, signed_part: info.to_der()? })
+}
