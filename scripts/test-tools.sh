@@ -7,7 +7,7 @@ if [ "$(id -u)" = 0 ] && ! setpriv --reuid 65534 --regid 65534 --clear-groups te
     database_tools=/opt/leafsign-tests
 fi
 export LEAFSIGN_PYTHON=$PWD/.venv/bin/python
-export PATH=$PWD/.venv/bin:$tools/conda/bin:$database_tools/postgres/bin:$database_tools/pgbouncer/bin:$PATH:/usr/sbin
+export PATH=$PWD/.venv/bin:$tools/conda/bin:$tools/java/bin:$database_tools/postgres/bin:$database_tools/pgbouncer/bin:$PATH:/usr/sbin
 
 install_test_tools() {
     local program
@@ -19,6 +19,8 @@ install_test_tools() {
     .venv/bin/pip install --quiet --disable-pip-version-check --requirement scripts/requirements.txt
     # An S3 server, a copier of live backups, wrong clocks, the test runner, and an ECDSA signer.
     install_conda_packages "$tools/conda" minio-server=2025.01.20 rsync libfaketime cargo-nextest vault=2.0
+    # It verifies certificates and CMS signatures.
+    install_conda_packages "$tools/java" openjdk=25
     install_conda_packages "$database_tools/postgres" postgresql=18
     command -v pgbouncer >/dev/null || install_pgbouncer "$database_tools/pgbouncer"
 }

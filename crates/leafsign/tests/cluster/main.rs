@@ -15,6 +15,7 @@ mod bench;
 mod bounds;
 mod caliptra;
 mod cases;
+mod certificates;
 mod commands;
 mod commands_admin;
 mod commands_files;
