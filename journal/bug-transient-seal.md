@@ -1,15 +1,16 @@
-# A replica briefly reports intact stores as lost
+# A replica briefly reported intact stores as lost
 
-**Found by** simulator seed 101017231. It is open.
+**Found by** simulator seed 101017231.
 
 **Symptom.** The only store refused writes for 10 s, and two of five replicas restarted. 244 ms after the outage, one reported `StoresEmpty`, and advised a refill.
 With that check disabled, its seal ended after 100 ms, a leader was elected after 256 ms, and the run had no other violation.
 
 **Cause.** The three other replicas wrote entry 75 to their heads, which committed it. The restarted replica knew that commit while one peer's status still had mark 74, so most heads seemed to lack it (S7).
-A seal must rest on statuses that were sent after its diagnosis. But `check_group` keeps `diagnosis_counter` when the cause changes, and it had diagnosed `Unconfirmed` 100 ms earlier.
-A new counter for each cause is untried.
+A seal must rest on statuses that were sent after its diagnosis. But `check_group` kept its counter when the cause changed, and it had diagnosed `Unconfirmed` 100 ms earlier.
 
-**Test.** `known_issue_reports_no_lost_heads_after_a_store_outage` replays the seed, since 120 scripted runs had no violation. A change of the simulator's schedule can require another seed.
+**Fix.** `DiagnosisTracker` takes a new counter whenever the kind of the cause changes, so each cause waits for its own round of statuses. A position within a cause does not count, since it can change with every status, and the seal would never be reported.
+
+**Test.** On release 0.4.0 the seed fails, and passes with only this change. The simulator's schedule has changed since, and 120 scripted runs never reached that state, so `reports_no_lost_heads_after_a_store_outage` tests the tracker alone.
 
 ## A similar seed is a stated limit
 

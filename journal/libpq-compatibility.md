@@ -3,6 +3,8 @@
 Operators test a store's URL with `psql`, and expect it to work. Release 0.4.0 refused a certificate with `subjectAltName=DNS:127.0.0.1` under `verify-full`.
 Instead of that one case, tests now give each URL, certificate and file to both clients, and compare the outcomes, refusals too.
 
+47 of the tests' cases differed from `psql` before this change.
+
 | kind | what differed |
 |---|---|
 | URL syntax | The `url` crate refuses `user@/db`, reads `+` as a space and `#` as a fragment. Empty and repeated parameters were refused. |
@@ -25,5 +27,5 @@ Passwords in URLs and lists of hosts stay refused; [the manual](../docs/stores.m
 
 ## Credential files
 
-The same review of the buckets found three files that were read only once: Google's application default credentials at their default path, the system's trusted certificates, and a `~/.aws/credentials` that is created after the start.
+The buckets' client read three kinds of file only once: Google's application default credentials at their default path, the system's trusted certificates, and a `~/.aws/credentials` that is created after the start.
 `credential_files.rs` of the store tests renews each kind of file under a running client, except AWS's web identity token, whose client requires an HTTPS issuer.
