@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 
 use crate::object::{BackendResult, ObjectName, Versioned};
 
-const OTHER_STORE: &str = "the server holds the objects of another store. Check that the \
-    URL leads to the right server; two stores may have exchanged addresses, or both URLs may name one \
-    store. Only if it is a separate copy of that store, empty it";
+const OTHER_STORE: &str = "the server holds a head or the record of another URL, so it is another \
+    store. Check that the URL leads to the right server; two stores may have exchanged addresses, or \
+    both URLs may name one store. Only if it is a separate copy of that store, empty it";
 pub(crate) const UNAUTHENTIC_RECORD: &str = "its object `record` is damaged, has an unknown format, \
     or belongs to a cluster with another key-encryption key. Check that the URL leads to the right server";
 

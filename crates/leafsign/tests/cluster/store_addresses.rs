@@ -1,14 +1,17 @@
 //! Store servers that restart on each other's addresses, before their names follow.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
+use leafsign_testkit::cluster::get_previous_binary;
 use leafsign_testkit::postgres::PostgresServer;
 
 use crate::recovery_fixture::RecordedCluster;
 use crate::signing_fixture::create_builder;
 
 const NAME_UPDATE_DELAY: Duration = Duration::from_secs(5);
+const CURRENT_BINARY: &str = env!("CARGO_BIN_EXE_leafsign");
 
 /// Servers that share a port, a password and a file of trusted certificates.
 struct NamedServers(Vec<PostgresServer>);
@@ -30,11 +33,12 @@ impl NamedServers {
     }
 
     /// The first three servers are the stores.
-    fn start_cluster(&self) -> RecordedCluster {
+    fn start_cluster(&self, binary: &Path) -> RecordedCluster {
         let url = self.0[0].get_store_url("store").replace("server.crt", "all.crt");
         let address = self.0[0].address.ip().to_string();
         let urls = (0..3).map(|index| url.replace(&address, &format!("store-{index}.test")));
         let mut cluster = create_builder().reservation_stores(urls.collect()).create_files();
+        cluster.set_binary(binary);
         cluster.ledgers.iter_mut().for_each(|node| node.set_hosts(&self.format_hosts()));
         cluster.bootstrap();
         RecordedCluster::from_cluster(cluster)
@@ -66,8 +70,27 @@ impl NamedServers {
 
 #[test]
 fn resumes_after_two_stores_exchange_addresses() {
-    let mut servers = NamedServers::start(3);
-    let mut recorded = servers.start_cluster();
+    let servers = NamedServers::start(3);
+    let recorded = servers.start_cluster(CURRENT_BINARY.as_ref());
+    check_exchange(servers, recorded);
+}
+
+/// The third replica keeps that release, so the stores have only its formats. Its own store stays in place.
+#[test]
+#[ignore = "needs the binary of release 0.4.0"]
+fn resumes_after_an_exchange_during_the_upgrade_from_the_previous_release() {
+    let servers = NamedServers::start(3);
+    let mut recorded = servers.start_cluster(&get_previous_binary());
+    let cluster = &mut recorded.fixture.cluster;
+    cluster.set_binary(CURRENT_BINARY.as_ref());
+    for node in &cluster.ledgers[..2] {
+        node.restart();
+        cluster.wait_for_replicas();
+    }
+    check_exchange(servers, recorded);
+}
+
+fn check_exchange(mut servers: NamedServers, mut recorded: RecordedCluster) {
     let epoch = recorded.get_epoch();
     servers.exchange_addresses([0, 1]);
     let rows = [0, 1].map(|index| servers.list_rows(index));
@@ -93,7 +116,7 @@ fn resumes_after_two_stores_exchange_addresses() {
 #[test]
 fn resumes_after_a_store_exchanges_addresses_with_an_empty_server() {
     let mut servers = NamedServers::start(4);
-    let mut recorded = servers.start_cluster();
+    let mut recorded = servers.start_cluster(CURRENT_BINARY.as_ref());
     servers.exchange_addresses([0, 3]);
     recorded.wait_for_status("degraded", "has no record");
     servers.update_names(&mut recorded);
