@@ -20,7 +20,7 @@ Three faults combined:
 
 The store crate does not know the formats, so the ledger passes it a function from an object's bytes to its owner. An ID that also hashes a nonce changes only that function.
 
-An object that exists identifies its server by itself. An absence and a creation are checked by reading the record on the same connection, and PostgreSQL also reads it when it connects.
+An object that exists identifies its server by itself, except that another store's head beside this store's record is only a copy. An absence and a creation are checked by reading the record on the same connection, and PostgreSQL also reads it when it connects.
 That lets a name with a stale and a current address reach the right server. A conditional update needs no check, since no other store has the expected version.
 The probe writes, so it waits until the first read has shown that the object is not another cluster's.
 
@@ -37,5 +37,6 @@ A copy of a store under a new URL must now be emptied before it is used. A direc
 
 ## Tests
 
-`resumes_after_two_stores_exchange_addresses`, `resumes_after_a_store_exchanges_addresses_with_an_empty_server`, `wrong_database_server_is_unavailable_and_unchanged`,
+`resumes_after_two_stores_exchange_addresses`, `resumes_after_a_store_exchanges_addresses_with_an_empty_server`, `resumes_after_an_exchange_during_the_upgrade_from_the_previous_release`,
+`wrong_database_server_is_unavailable_and_unchanged`,
 `wrong_bucket_server_is_unavailable_and_unchanged` and `name_that_no_longer_exists_has_no_address`.

@@ -17,6 +17,7 @@ So the causes are unchanged. A replica that has restarted cannot know why the ot
 Each text lists its remedies in the order of their cost, and names a generation only while every store answers.
 
 A separate round of new connections before that advice was considered. It would replace the clients under a running recovery, and add nothing: an object that exists names its store with an HMAC, and the client [reports a missing record](bug-wrong-store-answers.md) only after a new connection has confirmed it.
+The command also withholds it while the replicas disagree on an empty store. A test with one replica of 0.4.0, which keeps its connection to the wrong server, showed the need.
 A store that is destroyed never answers, so for an unavailable store the text refers to the runbook, and gives no command.
 
 ## Placement

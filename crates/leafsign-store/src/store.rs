@@ -150,7 +150,15 @@ impl ReservationStore {
         name: ObjectName,
         object: Option<&Versioned>,
     ) -> BackendResult<Option<ObjectOwner>> {
-        let owner = self.check_owner(name, object)?;
+        let owner = object.map(|object| self.0.identity.find_owner(name, &object.bytes));
+        // Beside this store's record, another store's head is only a copy, which the caller may replace.
+        if owner == Some(ObjectOwner::OtherStore)
+            && name != ObjectName::Record
+            && self.find_record_owner(Route::Object(name)).await? == Some(ObjectOwner::ThisStore)
+        {
+            return Ok(owner);
+        }
+        self.check_owner(name, object)?;
         match (name, owner) {
             (_, Some(ObjectOwner::ThisStore)) => {}
             (ObjectName::Record, _) => self.confirm_missing_record().await?,

@@ -118,13 +118,18 @@ async fn check_wrong_server(
         wait_for_head(&store, Some("west head")).await;
     }
 
+    // The record shows that another store's head is a copy.
+    let (direct_store, name) = (open_store(&west_url), ObjectName::Head(2));
+    let copy = write_object(&direct_store, name, "east head", None).await;
+    assert_eq!(store.read(name).await, Ok(Some(copy)));
+
     // A head identifies its store although the record is damaged.
-    let direct_store = open_store(&west_url);
     let record = direct_store.read(ObjectName::Record).await.unwrap();
     write_record(&direct_store, "damaged", record.as_ref()).await;
     let store = open_west_store(&url);
     assert_eq!(store.find_unauthentic_object(HEAD).await, Ok(None));
     write_object(&store, HEAD, "west next", Some(&head)).await;
+    store.read(name).await.unwrap_err();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -70,16 +70,17 @@ impl NamedServers {
 
 #[test]
 fn resumes_after_two_stores_exchange_addresses() {
-    let servers = NamedServers::start(3);
-    let recorded = servers.start_cluster(CURRENT_BINARY.as_ref());
-    check_exchange(servers, recorded);
+    let mut servers = NamedServers::start(3);
+    let mut recorded = servers.start_cluster(CURRENT_BINARY.as_ref());
+    check_exchange(&mut servers, &mut recorded);
+    recorded.run_shell("leafsign cluster status --wait");
 }
 
 /// The third replica keeps that release, so the stores have only its formats. Its own store stays in place.
 #[test]
 #[ignore = "needs the binary of release 0.4.0"]
 fn resumes_after_an_exchange_during_the_upgrade_from_the_previous_release() {
-    let servers = NamedServers::start(3);
+    let mut servers = NamedServers::start(3);
     let mut recorded = servers.start_cluster(&get_previous_binary());
     let cluster = &mut recorded.fixture.cluster;
     cluster.set_binary(CURRENT_BINARY.as_ref());
@@ -87,10 +88,15 @@ fn resumes_after_an_exchange_during_the_upgrade_from_the_previous_release() {
         node.restart();
         cluster.wait_for_replicas();
     }
-    check_exchange(servers, recorded);
+    check_exchange(&mut servers, &mut recorded);
+    // That release keeps its connections to the wrong servers.
+    let status = recorded.run_shell("leafsign cluster status");
+    assert!(!status.contains("--stores-lost"), "{status}");
+    recorded.fixture.cluster.get_ledger(2).restart();
+    recorded.run_shell("leafsign cluster status --wait");
 }
 
-fn check_exchange(mut servers: NamedServers, mut recorded: RecordedCluster) {
+fn check_exchange(servers: &mut NamedServers, recorded: &mut RecordedCluster) {
     let epoch = recorded.get_epoch();
     servers.exchange_addresses([0, 1]);
     let rows = [0, 1].map(|index| servers.list_rows(index));
@@ -107,9 +113,8 @@ fn check_exchange(mut servers: NamedServers, mut recorded: RecordedCluster) {
     }
     assert_eq!(later_rows, rows, "a replica wrote to the wrong store");
     recorded.wait_for_status("unavailable", "another store");
-    servers.update_names(&mut recorded);
+    servers.update_names(recorded);
     recorded.assert_resumed(epoch);
-    recorded.run_shell("leafsign cluster status --wait");
 }
 
 /// A server that never was a store looks like an emptied one, and keeps its connections open.

@@ -239,19 +239,25 @@ fn describe_store_fault(stores: &[StoreStatus]) -> Option<String> {
     })
 }
 
-/// A new generation gives up most leaves of each key, so it comes last, and only if every store answers.
+/// A new generation gives up most leaves of each key, so it comes last, and only if every store answers
+/// all replicas alike.
 fn describe_empty_majority(stores: &[StoreStatus]) -> Option<String> {
     let list_urls = |state| {
         Vec::from_iter(stores.iter().filter(|it| it.state == state).map(|it| it.url.as_str()))
     };
     let (empty_urls, unavailable_urls) =
         (list_urls(StoreState::Empty), list_urls(StoreState::Unavailable));
-    let last_remedy = match unavailable_urls.is_empty() {
-        true => "Only if their objects are lost permanently, stop every node, start them again, and run `leafsign \
-                 recover --operator-config operator.toml --restored --stores-lost --generation N --dry-run`. That \
-                 gives up most leaves of each key."
-            .to_owned(),
-        false => format!("Repair {} too, and check again.", unavailable_urls.join(", ")),
+    let last_remedy = if !unavailable_urls.is_empty() {
+        format!("Repair {} too, and check again.", unavailable_urls.join(", "))
+    } else if stores.iter().any(|store| store.error.is_some()) {
+        "Some replicas find a record, so they may reach other servers. If that lasts, restart the replicas that \
+         find none."
+            .into()
+    } else {
+        "Only if their objects are lost permanently, stop every node, start them again, and run `leafsign \
+         recover --operator-config operator.toml --restored --stores-lost --generation N --dry-run`. That \
+         gives up most leaves of each key."
+            .into()
     };
     (2 * empty_urls.len() > stores.len()).then(|| {
         format!(
@@ -280,25 +286,35 @@ fn describe_full_disks(statuses: &[&ReplicaStatus]) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
+    use super::super::ClusterStatus;
+    use super::super::tests::create_row;
     use super::*;
 
     #[test]
     fn advises_a_generation_only_if_most_stores_are_empty_and_the_others_answer() {
         use StoreState::{Current, Empty, Unavailable};
-        for (states, is_advised) in [
-            ([Empty, Empty, Current], true),
-            ([Empty, Empty, Unavailable], false),
-            ([Empty, Unavailable, Unavailable], false),
-            ([Empty, Current, Current], false),
+        for (leader_states, follower_state, is_advised) in [
+            ([Empty, Empty, Current], Empty, true),
+            ([Empty, Empty, Current], Current, false),
+            ([Empty, Empty, Unavailable], Empty, false),
+            ([Empty, Unavailable, Unavailable], Empty, false),
+            ([Empty, Current, Current], Empty, false),
         ] {
-            let stores = states.map(|state| StoreStatus {
-                url: "s3://store".into(),
+            let create_store = |(index, state)| StoreStatus {
+                url: format!("s3://store-{index}"),
                 state,
                 error: None,
                 written_at_ms: None,
                 latency_us: None,
+            };
+            let rows = (0..3).map(|slot| {
+                let mut states = leader_states;
+                if slot == 2 {
+                    states[0] = follower_state;
+                }
+                create_row(slot, |it| it.stores = (0..).zip(states).map(create_store).collect())
             });
-            let advice = describe_store_fault(&stores).unwrap();
+            let advice = ClusterStatus::combine(rows.collect()).advice.unwrap();
             let (_, later_text) = advice.split_once("right server").expect(&advice);
             assert_eq!(later_text.contains("--generation"), is_advised, "{advice}");
         }

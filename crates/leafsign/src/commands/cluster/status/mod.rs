@@ -190,7 +190,7 @@ impl ClusterStatus {
 }
 
 /// Takes each store's state from the first replica, since one that lags misjudges the record. A
-/// replica that cannot use the store overrides that.
+/// replica that cannot use the store overrides that. A store that is empty only for some gets an error.
 fn merge_stores(statuses: &[&ReplicaStatus]) -> Vec<StoreStatus> {
     let merge_store = |store: &StoreStatus| {
         let failures = statuses.iter().filter_map(|status| {
@@ -205,6 +205,14 @@ fn merge_stores(statuses: &[&ReplicaStatus]) -> Vec<StoreStatus> {
                 error: Some(format!("from {}: {error}", names.join(", "))),
                 ..store.clone()
             },
+            None if store.state == StoreState::Empty => {
+                let has_record =
+                    |view: &StoreStatus| view.url == store.url && view.state != store.state;
+                let finder = statuses.iter().find(|status| status.stores.iter().any(has_record));
+                let error = finder
+                    .map(|status| format!("for some replicas, but not for {}", status.id.slot));
+                StoreStatus { error, ..store.clone() }
+            }
             None => store.clone(),
         }
     };
