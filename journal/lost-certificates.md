@@ -22,7 +22,7 @@ A supplied hash of an old certificate comes from the leader alone, and no follow
 But the leader only hashes stored bytes, and signs nothing for it. So step 3 holds for whichever stored certificate it has read. Verifying that certificate first matters only to liveness.
 
 A mismatch does mean that a second signature has existed in the replica's memory. That memory also holds the top seed, so it reveals nothing more.
-It happens only if the certificate itself is unreadable.
+It happens only if the certificate itself, or its offset, is unreadable.
 
 The mutant `ReleasesAnyRecomputedCertificate` removes the comparison. The simulator then reports a reused top leaf (`releases_no_certificate_for_the_correct_root_of_a_faulty_tree`).
 

@@ -121,9 +121,8 @@ impl Leader {
         hashed_trees: Vec<HashedTrees>,
         next_cursor: Option<TreeCursor>,
     ) {
-        if !self.is_sealing() {
-            self.hash_supply.finish_job(&mut self.entry, hashed_trees, next_cursor);
-        }
+        let hashed_trees = if self.is_sealing() { Vec::new() } else { hashed_trees };
+        self.hash_supply.finish_job(&mut self.entry, hashed_trees, next_cursor);
     }
 
     /// Stops deciding.

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use leafsign_lms::KeyParams;
 
 use super::*;
-use crate::state::BlobKind;
+use crate::state::{BlobKind, Records};
 use crate::storage::{Archive, MemoryFileSystem};
 use crate::vault::{KeyEncryptionKey, KeyOrigin, PartialKey};
 use crate::work::jobs::CheckpointFile;
@@ -81,4 +81,63 @@ fn reports_an_unanchored_blob_in_place_of_the_certificate_of_anchored_roots() {
     tree.certificate_offset = Some(offset);
     assert!(tree.read_material(&context).is_err_and(|error| error.is_damaged_record()));
     assert_eq!(context.get_archive().list_damage().unwrap(), [offset].into());
+}
+
+/// Appends the slices and the certificate of `tree`, with one wrong leaf hash. Returns its material.
+fn append_faulty_tree(
+    tree: &StoredTree,
+    archive: &mut Archive,
+    context: &JobContext,
+) -> TreeMaterial {
+    let vault = &context.key_encryption_key;
+    let secret = vault.derive_signing_tree(&tree.key, tree.tree_index).unwrap();
+    let (layout, mut tree) = (SliceLayout(secret.params()), tree.clone());
+    let append_slice = |slice_index| {
+        let subtrees = layout.locate_subtrees(slice_index);
+        let subtrees = subtrees.map(|index| Subtree::compute(&secret, index, Checkpoints::None));
+        let mut leaf_hashes = Vec::from_iter(subtrees.flat_map(|it| it.leaf_hashes().to_vec()));
+        leaf_hashes[0] ^= u8::from(slice_index == 3);
+        let slice = layout.create_slice(secret.identifier(), slice_index, leaf_hashes.into());
+        Some(layout.append_slice(&slice, &mut Records::Archive(archive)).unwrap())
+    };
+    tree.slice_offsets = (0..layout.get_slice_count()).map(append_slice).collect();
+    archive.flush().unwrap();
+    let nodes = tree.read_summary(context, &secret).unwrap();
+    let top_nodes = vault.compute_top_nodes(&tree.key).unwrap();
+    let certificate = vault.certify_tree(&tree.key, &top_nodes, tree.tree_index, &nodes).unwrap();
+    tree.certificate_offset =
+        Some(archive.append_blob(BlobKind::Certificate as u8, &certificate).unwrap());
+    archive.flush().unwrap();
+    tree.read_material(context).unwrap()
+}
+
+#[test]
+fn finds_the_slices_of_a_faulty_tree_in_several_steps() {
+    let (tree, _, mut archive, context) = create_tree("h5w1/h15w1");
+    archive.set_history_hash(Some([1; 4]));
+    // Another key's certificate of the same top leaf.
+    archive.append_blob(BlobKind::Certificate as u8, &[0; 100]).unwrap();
+    append_faulty_tree(&StoredTree { tree_index: 1, ..tree.clone() }, &mut archive, &context);
+    // More than one step reads.
+    (0..65)
+        .for_each(|_| _ = archive.append_blob(BlobKind::Leaves as u8, &vec![0; 1 << 20]).unwrap());
+    let expected = append_faulty_tree(&tree, &mut archive, &context);
+    let offset = archive.append_blob(BlobKind::Trees as u8, &[]).unwrap();
+    archive.flush().unwrap();
+    let take_step = || {
+        let identity = (tree.key.clone(), 0, HashLocation::default());
+        StoredTree::recover_offsets(
+            &context,
+            identity,
+            TreeBlock { offset, last_tree_index: 1 },
+            None,
+        )
+        .unwrap()
+    };
+    assert!(take_step().is_none());
+    let material = take_step().unwrap().read_material(&context).unwrap();
+    assert!(
+        material.certificate == expected.certificate
+            && material.summary_nodes == expected.summary_nodes
+    );
 }

@@ -1,8 +1,12 @@
 //! Certificates, and bindings with their index, that every replica has lost.
 
+use std::path::Path;
+
 use leafsign_ledger::state::BlobKind;
 
 use super::*;
+use crate::upgrade::fixture::Fixture as ReleaseFixture;
+use crate::upgrade::test_releases;
 
 const STORAGE_PAGE: &str = include_str!("../../../../../docs/storage.md");
 
@@ -24,21 +28,21 @@ fn restart_with_damage(recorded: &RecordedCluster, damage: impl Fn(&Node)) {
 }
 
 /// Overwrites each blob of `blob_kinds` with zeros.
-fn erase_blobs(node: &Node, blob_kinds: &[BlobKind]) {
-    let mut bytes = std::fs::read(get_segment_path(node)).unwrap();
+fn erase_blobs(segment_path: &Path, blob_kinds: &[BlobKind]) {
+    let mut bytes = std::fs::read(segment_path).unwrap();
     let records = parse_records_at(&bytes[SEGMENT_HEADER_LEN..], 0).flatten();
     let is_selected = |record: &Record| matches!(record, Record::Blob { kind, .. } if blob_kinds.iter().any(|it| *it as u8 == *kind));
     let ranges = Vec::from_iter(records.filter(|(_, it)| is_selected(it)).map(|(range, _)| range));
     assert!(!ranges.is_empty());
     ranges.into_iter().for_each(|range| bytes[SEGMENT_HEADER_LEN..][range].fill(0));
-    std::fs::write(get_segment_path(node), bytes).unwrap();
+    std::fs::write(segment_path, bytes).unwrap();
 }
 
 #[test]
 fn answers_retries_whose_certificate_no_replica_has() {
     let mut recorded = start_cluster();
     restart_with_damage(&recorded, |node| {
-        erase_blobs(node, &[BlobKind::Certificate, BlobKind::Summary])
+        erase_blobs(&get_segment_path(node), &[BlobKind::Certificate, BlobKind::Summary])
     });
     recorded.fixture.cluster.wait_until_ready();
     recorded.assert_nothing_lost();
@@ -47,6 +51,43 @@ fn answers_retries_whose_certificate_no_replica_has() {
             .filter(|it| it.contains("is damaged at offset"))
     });
     assert!(status.starts_with("ready"), "{status}");
+}
+
+/// Upgrades the data of `release`, and stops the cluster once a checkpoint has the hash of each certificate.
+fn upgrade_and_hash_certificates(release: &str) -> ReleaseFixture {
+    let fixture = ReleaseFixture::extract(release, "killed");
+    let dev = fixture.start_dev("--nothing-lost", "ready");
+    wait_until("the leader has hashed the certificates", || {
+        fixture
+            .run_shell("cat cluster/logs/*")
+            .contains("has the hash of every certificate")
+            .then_some(())
+    });
+    fixture.run("cluster backup --output-directory new-backup");
+    assert!(dev.terminate().success());
+    fixture
+}
+
+test_releases!(hashes_every_old_certificate below version 4);
+fn hashes_every_old_certificate(release: &str) {
+    upgrade_and_hash_certificates(release);
+}
+
+#[test]
+fn answers_retries_without_the_certificates_of_release_0_4() {
+    let fixture = upgrade_and_hash_certificates("0.4.0");
+    for slot in 0..3 {
+        erase_blobs(
+            &fixture.get_data_directory(slot).join("archive-00000000"),
+            &[BlobKind::Certificate],
+        );
+    }
+    let _dev = fixture.start_dev("--nothing-lost", "ready");
+    fixture.check_tokens_and_retries(&fixture.manifest);
+    wait_until("a replica reports the damage", || {
+        let status = fixture.run_json("cluster status --json");
+        status["replicas"][0]["status"]["damaged_archive_offset"].as_u64()
+    });
 }
 
 #[test]
