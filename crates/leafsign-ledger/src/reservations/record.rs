@@ -51,6 +51,10 @@ pub struct Record {
     /// The stores that replace this set, if it is retired.
     #[serde(skip)]
     pub successor_urls: Option<Vec<String>>,
+    /// The stores of this set, if it is retired. A store that is in both sets gets no placeholder, so
+    /// this leads a restore to the other retired records. Only format 3 has it.
+    #[serde(skip)]
+    pub retired_urls: Vec<String>,
     /// If `owner` is a cold start that loses no entry and has not led yet: the epoch that it continues.
     #[serde(skip)]
     pub resumed_epoch: Option<Epoch>,
@@ -248,7 +252,7 @@ impl Record {
                     successor_urls,
                     resumed_epoch,
                     head_urls,
-                    self.lost_mark,
+                    (self.lost_mark, &self.retired_urls),
                 ))
             }
         });
@@ -264,8 +268,14 @@ impl Record {
             (1, fields) => Ok(record_formats::decode_format_1(decode(fields)?, body)?),
             (2, fields) => Ok(record_formats::decode_format_2(decode(fields)?, body)?),
             (3, fields) => {
-                let (keys, set_number, successor_urls, resumed_epoch, head_urls, lost_mark) =
-                    decode(body)?;
+                let (
+                    keys,
+                    set_number,
+                    successor_urls,
+                    resumed_epoch,
+                    head_urls,
+                    (lost_mark, retired_urls),
+                ) = decode(body)?;
                 Ok(Self {
                     keys,
                     set_number,
@@ -273,6 +283,7 @@ impl Record {
                     resumed_epoch,
                     head_urls,
                     lost_mark,
+                    retired_urls,
                     ..decode(fields)?
                 })
             }

@@ -163,6 +163,7 @@ impl RecordWrite {
             format: stored.format.raise_to(&value.format),
             head_urls: value.head_urls.clone(),
             successor_urls: value.successor_urls.clone(),
+            retired_urls: value.retired_urls.clone(),
             lost_mark: stored.lost_mark.max(value.lost_mark),
             ..Record::clone(stored)
         };

@@ -1,7 +1,8 @@
 //! A restore after an interrupted move needs no generation while the stores are intact.
 
+use leafsign_ledger::reservations::ObjectName;
 use leafsign_protocol::operator::{OperatorError, RecoveryPlan, RestoreRequest, StoresAssertion};
-use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, World, run_scenario};
+use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, Settings, World, run_scenario};
 
 use crate::script::*;
 
@@ -178,5 +179,23 @@ fn inherits_nothing_into_stores_that_went_back_to_an_earlier_generation() {
         replace_disks(world, 0, 0)?;
         assert_refused(restore(world, StoresAssertion::Intact)?, "generation 1");
         Ok(())
+    });
+}
+
+/// The heads have not left store 0, so only its retired record names the other two.
+#[test]
+fn restores_during_a_move_to_one_of_the_old_stores() {
+    assert_passes(&Settings { store_count: 1, ..create_settings() }, |world| {
+        let count_steps = |world: &World, step| world.get_counters().get(step).copied();
+        keep_signing(world, 500)?;
+        (1..3).for_each(|index| world.damage_object(index, ObjectName::Head(index as u8)));
+        world.inject_fault(Fault::MoveStores(0));
+        assert!(world.run_until(3000, |world| count_steps(world, "move.MovingHeads").is_some())?);
+        world.run_for(200)?;
+        let fill_count = count_steps(world, "move.Filling");
+        world.inject_fault(Fault::MoveStores(1));
+        assert!(world.run_until(3000, |world| count_steps(world, "move.Filling") > fill_count)?);
+        refuse_writes(world, vec![0], 500);
+        restore_and_sign(world, 1)
     });
 }

@@ -253,6 +253,10 @@ impl Reserving {
             successor_urls: pending_move
                 .filter(|_| step == Some(MoveStep::Retiring))
                 .map(|pending_move| pending_move.destination.record_urls.clone()),
+            retired_urls: placement
+                .filter(|_| step == Some(MoveStep::Retiring) && summary.header.has_version_5())
+                .map(|it| it.layout.record_urls.clone())
+                .unwrap_or_default(),
             head_urls: placement.map(|it| it.layout.head_urls.clone()).unwrap_or_default(),
             format: RecordFormat::from_cluster_version(summary.header.cluster_version),
             lost_mark: state.recovery.lost_mark,

@@ -28,8 +28,9 @@ impl<'a, F: Fn(&ObjectAddress) -> Option<&'a Content>> Inheritance<'a, F> {
     /// Returns the records that the configured ones name, unless nothing can be inherited.
     pub fn list_previous_addresses(&self) -> Vec<ObjectAddress> {
         let records = self.find_unfilled_records().unwrap_or_default();
-        let urls =
-            records.iter().flat_map(|it| it.successor_urls.iter().flatten().chain(&it.head_urls));
+        let urls = records.iter().flat_map(|it| {
+            it.successor_urls.iter().flatten().chain(&it.retired_urls).chain(&it.head_urls)
+        });
         let urls = urls.chain(records.first().map_or(&[][..], |_| self.configured_urls));
         let urls = BTreeMap::from_iter(urls.map(|url| (compute_store_id(url), url)));
         let create_address = |url: &String| ObjectAddress {
@@ -71,6 +72,7 @@ impl<'a, F: Fn(&ObjectAddress) -> Option<&'a Content>> Inheritance<'a, F> {
             store_ids: store_ids.clone(),
             set_number,
             successor_urls: None,
+            retired_urls: Vec::new(),
             ..Record::clone(latest)
         };
         for record in sources.iter().chain(&records) {

@@ -48,6 +48,7 @@ fn create_record() -> Record {
         }],
         set_number: 3,
         successor_urls: Some(vec!["s3://bucket/prefix".into()]),
+        retired_urls: vec!["s3://bucket/retired".into()],
         resumed_epoch: Some(ORIGIN),
         head_urls: vec!["s3://bucket/earlier".into()],
         lost_mark: Some(MAX_MARK),
