@@ -1,5 +1,6 @@
 //! How the operator starts a generation, also on a second cluster beside the one that still signs.
 
+use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::operator::{
     OperatorError, OperatorRequest, RestoreRequest, StoresAssertion,
 };
@@ -62,11 +63,17 @@ impl World {
     }
 
     /// Orders a key that counts its sectors from the latest generation, unless that is the first.
+    /// Those of odd generations are small, so that they reach the ends of their sectors.
     pub(super) fn order_later_key(&mut self) {
         let generation = self.checker.causes.highest_generation;
         if generation > 0 {
             let name = format!("generation-{generation}");
-            let request = create_key_request(&name, "h5w2/h5w2", self.settings.max_rate);
+            let is_small = generation % 2 == 1;
+            let params = if is_small { "h5w2" } else { "h5w2/h5w2" };
+            let mut request = create_key_request(&name, params, self.settings.max_rate);
+            if let AdminRequest::CreateKey(spec) = &mut request {
+                spec.recovery_leaves = is_small.then_some(24);
+            }
             let signer_index = self.rng.usize(..self.signers.len());
             self.send_request(signer_index, Request::Admin(request));
         }

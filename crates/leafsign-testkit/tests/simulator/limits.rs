@@ -44,6 +44,25 @@ fn catches_a_reuse_between_generations_after_an_exempt_one() {
     assert!(violation.description.contains("a cold start resumes key main"), "{violation}");
 }
 
+/// The second snapshot is on the branch that the first rollback has lost.
+#[test]
+fn exempts_a_rollback_to_a_branch_that_an_earlier_one_lost() {
+    assert_counted("exemption.UnreportedStoreRollback", &create_settings(), |world| {
+        for _ in 0..2 {
+            world.inject_fault(Fault::TakeSnapshot);
+            keep_signing(world, 1000)?;
+        }
+        for snapshot in 0..2 {
+            drop_frames_in_flight(world)?;
+            world.inject_fault(Fault::RestoreDisks { nodes: world.list_endpoints(), snapshot });
+            wait_for_seal(world)?;
+            recover_nothing_lost(world)?;
+            sign(world, MAIN_KEY)?;
+        }
+        Ok(())
+    });
+}
+
 /// A duplicate of the request that created a head arrives after its store was emptied.
 #[test]
 fn shows_limit_of_a_duplicated_request_that_recreates_an_object() {

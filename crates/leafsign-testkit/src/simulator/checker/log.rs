@@ -112,8 +112,10 @@ impl Checker {
         let is_fork = earlier.is_some() && entry.parent != earlier;
         let is_explained =
             !is_fork || earlier.is_some_and(|earlier| self.is_separated_by_restore(earlier, mark));
-        let is_forgotten =
-            !is_explained && earlier.is_some_and(|earlier| self.record_fork(now_ms, earlier, mark));
+        // A snapshot from before a restore is separated from it too, but has not skipped its leaves.
+        let is_resumed = is_fork && earlier.is_some_and(|earlier| earlier.epoch() > mark.epoch());
+        let is_forgotten = (!is_explained || is_resumed)
+            && earlier.is_some_and(|earlier| self.record_fork(now_ms, earlier, mark));
         ensure(is_explained || is_forgotten, Property::Consensus, || {
             format!(
                 "the committed history forks at {} although nothing was restored",

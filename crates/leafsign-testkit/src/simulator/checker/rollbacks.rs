@@ -24,7 +24,7 @@ impl Checker {
         let is_explained = !self.causes.is_rollback_tolerated
             && marks.into_iter().any(|mark| self.precedes_store_rollback(mark));
         if is_explained {
-            self.record_lost_branches(now_ms, Vec::from_iter(first));
+            self.record_lost_branches(now_ms, mark);
         }
         is_explained
     }
@@ -33,13 +33,7 @@ impl Checker {
     /// back, it does not cover the commits that its history lacks.
     pub(super) fn record_cold_start(&mut self, start: Mark) {
         let Some(rollback_ms) = self.trusted_rollbacks.remove(&start) else { return };
-        let history = &self.history;
-        let first_marks = history.list_committed_marks().filter(|mark| {
-            let parent = history.get_entry(*mark).parent;
-            !history.is_ancestor(*mark, start)
-                && parent.is_none_or(|parent| history.is_ancestor(parent, start))
-        });
-        self.record_lost_branches(rollback_ms, first_marks.collect());
+        self.record_lost_branches(rollback_ms, start);
     }
 
     /// Returns whether `mark` was logged before the last rollback of a store.
@@ -79,9 +73,17 @@ impl Checker {
         None
     }
 
-    fn record_lost_branches(&mut self, lost_at_ms: u64, first_marks: Vec<Mark>) {
+    /// A snapshot can be on a branch that an earlier rollback has lost, so this takes every committed
+    /// branch that the history of `last` lacks.
+    fn record_lost_branches(&mut self, lost_at_ms: u64, last: Mark) {
         self.count_event("limit.UnreportedStoreRollback");
-        let branches = first_marks.into_iter().map(|first| LostBranch { first, lost_at_ms });
+        let history = &self.history;
+        let first_marks = history.list_committed_marks().filter(|mark| {
+            let parent = history.get_entry(*mark).parent;
+            !history.is_ancestor(*mark, last)
+                && parent.is_none_or(|parent| history.is_ancestor(parent, last))
+        });
+        let branches = first_marks.map(|first| LostBranch { first, lost_at_ms });
         self.lost_branches.extend(branches);
     }
 }
