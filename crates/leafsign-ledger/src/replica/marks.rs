@@ -39,6 +39,13 @@ impl Marks {
         }
     }
 
+    /// Like [`Self::classify`], but starts no lookup.
+    pub fn is_missing(&self, log: &Log, mark: &Mark) -> bool {
+        let result = self.checked.get(mark);
+        log.contains(mark)
+            .map_or(result == Some(&MarkLookupResult::Missing), |is_contained| !is_contained)
+    }
+
     pub fn take_requests(&mut self) -> Vec<Mark> {
         std::mem::take(&mut self.requests)
     }

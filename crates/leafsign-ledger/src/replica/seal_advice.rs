@@ -10,7 +10,7 @@ use leafsign_protocol::Slot;
 use leafsign_protocol::operator::StoreState;
 
 use super::Replica;
-use super::messages::HeadAccess;
+use super::messages::{AnsweredMark, HeadAccess};
 use super::recovery::ClockGap;
 use super::seal_cause::{NOTHING_LOST, RESTORED, SealCause};
 use crate::reservations::Head;
@@ -37,6 +37,9 @@ struct SealAdvice {
     unavailable_store_urls: Vec<String>,
     /// A sentence with a leading space, or empty.
     missing_replicas: String,
+    /// Before a migration, the signers whose mark the log lacks. Release 0.3.0 saved it without the
+    /// cluster's identity.
+    conflicting_signers: Vec<String>,
 }
 
 impl Replica {
@@ -57,8 +60,16 @@ impl Replica {
             voter_fault,
             unavailable_store_urls: unavailable.map(|store| store.url).collect(),
             missing_replicas: self.describe_missing_replicas(),
+            conflicting_signers: self.list_conflicting_signers(),
         };
         advice.to_string()
+    }
+
+    fn list_conflicting_signers(&self) -> Vec<String> {
+        let is_missing = |it: AnsweredMark| self.marks.is_missing(self.raft.get_log(), &it.mark);
+        let signers = self.signers.list_connected().filter(|_| self.needs_migration());
+        let signers = signers.filter(|signer| signer.observed.answered.is_some_and(is_missing));
+        signers.map(|signer| signer.name.to_string()).collect()
     }
 
     fn find_voter_fault(&self, slot: Slot) -> VoterFault {
@@ -114,6 +125,14 @@ impl SealAdvice {
 impl fmt::Display for SealAdvice {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}{}", self.describe_remedies(), self.missing_replicas)?;
+        if !self.conflicting_signers.is_empty() {
+            write!(
+                formatter,
+                " This log lacks the saved mark of {}. Only if that data_dir is from another cluster, delete its \
+                 `signer.state`, and restart every node.",
+                self.conflicting_signers.join(", ")
+            )?;
+        }
         let first_step = " Start or reconnect them first, since they may hold the lost entries.";
         match self.cause {
             _ if self.missing_replicas.is_empty() => {}
@@ -176,6 +195,7 @@ mod tests {
             voter_fault: None,
             unavailable_store_urls: Vec::new(),
             missing_replicas: String::new(),
+            conflicting_signers: Vec::new(),
         }
     }
 

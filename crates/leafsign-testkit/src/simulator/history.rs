@@ -3,7 +3,6 @@
 //! It is built from the entries' bytes, never from a replica's state.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -32,8 +31,6 @@ pub struct Outline {
     pub last_restore: Option<Epoch>,
     pub cold_start_count: u32,
     pub cluster_version: u32,
-    /// The indexes of the entries whose bindings a restore has voided.
-    pub voided_indexes: Arc<Vec<Range<u64>>>,
     session_count: u64,
     is_sealed: bool,
 }

@@ -28,8 +28,9 @@ pub fn run(_args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
     let document = json!({ "data_dir": data_dir, "migrated_cluster_version": version });
     print_result(options, &document, |_| match version {
         Some(version) => format!(
-            "{name} has cluster version {version}, and only this release opens it now.\nRepeat this \
-             for the other replicas. Then start every node, and run `leafsign recover --nothing-lost`."
+            "{name} has cluster version {version}, and only this release opens it now.\nIf the other \
+             replicas already run this release, only start this one. Otherwise repeat this for each, start every \
+             node, and run `leafsign recover --nothing-lost`."
         ),
         None => format!("{name} needs no migration. Start the replica."),
     })

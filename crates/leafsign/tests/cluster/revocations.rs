@@ -10,9 +10,7 @@ use leafsign_protocol::signer::{
     HeartbeatReply, Readiness, ReplicaFrame, ReplicaMessage, SignerMessage,
 };
 use leafsign_protocol::{Address, Priority, decode, encode};
-use leafsign_testkit::cluster::{
-    Cluster, ClusterBuilder, Node, Release, copy_directory, expect_success, wait_until,
-};
+use leafsign_testkit::cluster::{Cluster, Node, copy_directory, expect_success, wait_until};
 use leafsign_transport::{Credentials, Server, TlsFiles};
 
 use crate::signing_fixture::create_builder;
@@ -108,26 +106,11 @@ fn restored_authority_notices_a_certificate_whose_directory_is_gone() {
 
 #[test]
 fn old_output_directory_revokes_the_certificates_that_it_does_not_know() {
-    assert_revokes_forgotten_operator(create_builder(), |_| {});
-}
-
-#[test]
-fn old_output_directory_revokes_the_admin_tokens_of_a_certificate_of_release_0_3() {
-    assert_revokes_forgotten_operator(ClusterBuilder::new(Release::V0_3.get_binary()), |cluster| {
-        cluster.upgrade_replicas(Path::new(env!("CARGO_BIN_EXE_leafsign")))
-    });
-}
-
-fn assert_revokes_forgotten_operator(
-    builder: ClusterBuilder<'_>,
-    upgrade_cluster: fn(&mut Cluster),
-) {
-    let mut cluster = builder.signer_count(1).start();
+    let cluster = create_builder().signer_count(1).start();
     run_shell(&cluster, "mkdir old && cp -Rp authority operator operator.toml old");
     run_shell(&cluster, &format!("{INIT} . --renew"));
     save_operator(&cluster, "renewed");
     let token = run_shell(&cluster, "leafsign cluster admin-token create");
-    upgrade_cluster(&mut cluster);
     expect_success(cluster.create_command(["key", "list"]).env("LEAFSIGN_TOKEN", token.trim()));
 
     run_shell(&cluster, &format!("{REPLACE} --operator-config old/operator.toml"));
@@ -223,108 +206,6 @@ fn assert_coordinator_refuses_operator(cluster: &Cluster, revoke_certificate: fn
     assert!(!output.status.success(), "a revoked operator has restored the ledger");
     wait_until_refused(cluster, "revoked");
     cluster.run_command(["recover", "--restored", "--yes"]);
-}
-
-#[test]
-fn coordinator_refuses_an_operator_of_release_0_3_that_its_peers_have_revoked_by_name() {
-    let mut cluster = ClusterBuilder::new(Release::V0_3.get_binary()).signer_count(1).start();
-    run_shell(&cluster, "mkdir output && cp -Rp authority operator operator.toml output");
-    run_shell(&cluster, &format!("{INIT} . --renew"));
-    save_operator(&cluster, "revoked");
-    cluster.upgrade_replicas(Path::new(env!("CARGO_BIN_EXE_leafsign")));
-    let revoke_by_name = |cluster: &Cluster| {
-        run_shell(cluster, &format!("{REPLACE} --operator-config output/operator.toml"));
-        run_shell(cluster, "cd output && cp -Rp --parents ledger-*/ca.pem operator ..");
-        wait_until_refused(cluster, "revoked");
-    };
-    assert_coordinator_refuses_operator(&cluster, revoke_by_name);
-}
-
-/// Returns a cluster of release 0.3.0, which has renewed the operator after this release replaced it.
-fn renew_with_release_0_3_after_a_revocation() -> Cluster {
-    let earlier_binary = Release::V0_3.get_binary();
-    let mut cluster = ClusterBuilder::new(&earlier_binary).signer_count(1).start();
-    save_operator(&cluster, "first");
-    cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
-    run_shell(&cluster, REPLACE);
-    cluster.set_binary(&earlier_binary);
-    // A certificate has its time of issue in seconds.
-    run_shell(&cluster, &format!("sleep 2 && {INIT} . --renew"));
-    cluster
-}
-
-fn upgrade_to_version_4(cluster: &mut Cluster) {
-    cluster.upgrade_replicas(Path::new(env!("CARGO_BIN_EXE_leafsign")));
-    wait_until("every replica has cluster version 4", || {
-        let mut statuses = cluster.get_statuses().into_iter();
-        statuses.all(|status| status.is_some_and(|it| it.cluster_version >= 4)).then_some(())
-    });
-}
-
-#[test]
-fn accepts_an_operator_that_release_0_3_issued_after_a_revocation() {
-    let mut cluster = renew_with_release_0_3_after_a_revocation();
-    // This copy of the authority lacks the next certificate, so it can revoke that only by name.
-    run_shell(&cluster, "mkdir output && cp -Rp authority operator operator.toml output");
-    run_shell(&cluster, &format!("{INIT} . --renew"));
-    upgrade_to_version_4(&mut cluster);
-    let token = run_shell(&cluster, "leafsign cluster admin-token create");
-    // The next leader checks the certificate of each token.
-    cluster.get_ledger(cluster.wait_for_leader()).restart();
-    cluster.wait_until_ready();
-    expect_success(cluster.create_command(["key", "list"]).env("LEAFSIGN_TOKEN", token.trim()));
-    wait_until_refused(&cluster, "first");
-
-    save_operator(&cluster, "revoked");
-    run_shell(&cluster, &format!("{REPLACE} --operator-config output/operator.toml"));
-    run_shell(&cluster, "cd output && cp -Rp --parents ledger-*/ca.pem operator ..");
-    wait_until_refused(&cluster, "revoked");
-    wait_for_token_revocation(&cluster, token.trim());
-}
-
-#[test]
-fn coordinator_accepts_an_operator_that_release_0_3_issued_after_a_revocation() {
-    let mut cluster = renew_with_release_0_3_after_a_revocation();
-    upgrade_to_version_4(&mut cluster);
-    roll_back_ledger(&cluster, |_| {}, "true");
-    cluster.run_command(["recover", "--restored", "--yes"]);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a token without a time of issue counts as revoked")]
-fn known_issue_keeps_an_admin_token_that_release_0_3_created_after_a_revocation() {
-    let mut cluster = renew_with_release_0_3_after_a_revocation();
-    let token = run_shell(&cluster, "leafsign cluster admin-token create");
-    let list_keys = |cluster: &Cluster| {
-        cluster
-            .create_command(["key", "list"])
-            .env("LEAFSIGN_TOKEN", token.trim())
-            .output()
-            .unwrap()
-    };
-    assert!(list_keys(&cluster).status.success());
-    upgrade_to_version_4(&mut cluster);
-    let output = list_keys(&cluster);
-    let is_revoked = String::from_utf8_lossy(&output.stderr).contains("revoked");
-    assert!(!is_revoked, "known issue: a token without a time of issue counts as revoked");
-    assert!(output.status.success(), "{output:?}");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a later certificate of release 0.3.0 counts as revoked")]
-fn known_issue_accepts_a_later_operator_of_release_0_3_before_version_4() {
-    let mut cluster = renew_with_release_0_3_after_a_revocation();
-    cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
-    for replica in &cluster.ledgers[..2] {
-        replica.restart();
-        cluster.wait_until_ready();
-    }
-    // An upgraded replica must lead.
-    cluster.get_ledger(2).kill();
-    let output = cluster.create_command(["cluster", "admin-token", "create"]).output().unwrap();
-    let is_revoked = String::from_utf8_lossy(&output.stderr).contains("revoked");
-    assert!(!is_revoked, "known issue: a later certificate of release 0.3.0 counts as revoked");
-    assert!(output.status.success(), "{output:?}");
 }
 
 #[test]

@@ -323,6 +323,18 @@ def write_twins(recorder: Recorder) -> None:
     recorder.save_fixture("twins", "cluster", "stores", "twin-backup")
 
 
+def write_operators(recorder: Recorder) -> None:
+    """`old/` is an output directory that knows neither the operator's certificate nor its admin token."""
+    recorder.load_fixture("killed")
+    subprocess.run("mkdir old && cd cluster && cp -Rp authority operator operator.toml ../old", shell=True, check=True)
+    spec = Path("cluster/spec.toml").read_text().replace("certificate_days = 3650", "certificate_days = 10900")
+    Path("spec.toml").write_text(spec)
+    recorder.run_command("cluster", "init", "spec.toml", "--output-directory", recorder.root, "--renew")
+    with recorder.run_dev("--nothing-lost"):
+        recorder.manifest["tokens"]["operator"] = recorder.run_command("cluster", "admin-token", "create")["token"]
+    recorder.save_fixture("operators", "cluster", "stores", "old")
+
+
 def write_upgraded(recorder: Recorder, binary: Path) -> None:
     """`recorder` has release 0.3.0, and `binary` is 0.4.0."""
     cluster = recorder.cluster
@@ -360,7 +372,10 @@ def main() -> None:
     output_directory, binary, *earlier_binaries = (Path(argument).resolve() for argument in sys.argv[1:])
     version = get_version(binary)
     steps = [write_killed, write_restored]
-    steps += {"0.2.0": [write_replaced], "0.3.0": [write_replaced, write_moving, write_twins]}.get(version, [])
+    if version in ("0.2.0", "0.3.0"):
+        steps.append(write_replaced)
+    if version == "0.3.0":
+        steps += [write_moving, write_twins, write_operators]
     with tempfile.TemporaryDirectory() as work_directory, tempfile.TemporaryDirectory() as fixture_directory:
         recorder = Recorder(binary, Path(work_directory, "release"), Path(fixture_directory))
         with closing(recorder.cluster):

@@ -125,15 +125,20 @@ fn check_log(input: PlanInput<'_>) -> Result<(), RecoveryError> {
         let eligible_count = eligible_count as u8;
         return Err(SealCause::TooFewDisks { eligible_count, replica_count }.into());
     }
-    let records = stores.list_own_records();
-    let recorded_position = records.filter_map(|it| Some(it.mark?.mark.position)).max();
-    // Stores need not hold a mark from before their loss.
-    let accepted = header.accepted.position;
-    let is_required = header.stores_lost_epoch <= Some(accepted.term.epoch);
-    match is_required && accepted > recorded_position.unwrap_or_default() {
+    match lacks_accepted_mark(input) {
         true => Err(SealCause::StoresRolledBack.into()),
         false => Ok(()),
     }
+}
+
+/// Returns whether the records lack a mark that data without heads has seen accepted.
+pub fn lacks_accepted_mark(input: PlanInput<'_>) -> bool {
+    let (header, records) = (&input.kept.state.header, input.report.stores.list_own_records());
+    let recorded_position = records.filter_map(|it| Some(it.mark?.mark.position)).max();
+    // Stores need not hold a mark from before their loss.
+    let accepted = header.accepted.position;
+    header.stores_lost_epoch <= Some(accepted.term.epoch)
+        && accepted > recorded_position.unwrap_or_default()
 }
 
 /// Returns for each key the leaf below which every unspent one is skipped.

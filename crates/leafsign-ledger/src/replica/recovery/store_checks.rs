@@ -5,6 +5,7 @@ use leafsign_protocol::operator::StoresAssertion;
 
 use super::generation::{ShownGeneration, find_highest_generation};
 use super::lost_history::find_lost_mark;
+use super::migration::lacks_accepted_mark;
 use super::plan::{PlanInput, RecoveryError};
 use super::report::{ClusterReport, HeadsAssessment, StoresReport};
 use super::restore::LeafLimits;
@@ -95,7 +96,7 @@ fn has_stores_rollback(input: PlanInput<'_>) -> bool {
     let generation = stores.get_generation();
     let heads = Vec::from_iter(stores.list_heads().copied());
     let are_heads_behind = match stores.records.iter().all(|it| it.format == RecordFormat::V1) {
-        true => header.has_heads(),
+        true => header.has_heads() || lacks_accepted_mark(input),
         false => {
             nodes.highest_commit.is_some_and(|it| it.term.epoch.get_generation() == generation)
                 && nodes.assess_heads(&heads) == HeadsAssessment::Behind

@@ -65,10 +65,33 @@ fn names_the_signer_that_has_the_mark_of_another_cluster() {
     let path = "cluster/data/signer-0/signer.state";
     std::fs::copy(younger.get_path().join(path), fixture.get_path().join(path)).unwrap();
     let dev = fixture.start_dev("--nothing-lost", "sealed");
-    assert!(dev.read_log().contains("signer-0"), "{}", dev.read_log());
+    assert!(dev.read_log().contains("of signer-0"), "{}", dev.read_log());
     assert!(dev.terminate().success());
 
     std::fs::remove_file(fixture.get_path().join(path)).unwrap();
     let _dev = fixture.start_dev("--nothing-lost", "ready");
     fixture.check_tokens_and_retries(&fixture.manifest);
+}
+
+/// Release 0.3.0 logged no time of issue with an admin token.
+#[test]
+fn old_output_directory_revokes_a_later_operator_and_its_admin_token() {
+    let fixture = Fixture::extract("0.3.0", "operators");
+    let _dev = fixture.start_dev("--nothing-lost", "ready");
+    let is_accepted = |args| {
+        let mut command = fixture.create_command(args);
+        command.env("LEAFSIGN_TOKEN", &fixture.manifest.tokens["operator"]);
+        command.output().unwrap().status.success()
+    };
+    assert!(is_accepted("key list") && is_accepted("cluster status"));
+
+    fixture.run(
+        "cluster replace cluster/spec.toml --node operator --operator-config old/operator.toml",
+    );
+    fixture.run_shell("cd old && cp --parents ledger-*/ca.pem ../cluster");
+    wait_until("the certificate and its token are refused", || {
+        (!is_accepted("cluster status") && !is_accepted("key list")).then_some(())
+    });
+    fixture.run("key list");
+    fixture.run("cluster status --operator-config old/operator.toml");
 }

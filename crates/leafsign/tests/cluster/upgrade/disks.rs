@@ -183,3 +183,16 @@ pub fn shorten_log(fixture: &Fixture, slot: usize) -> RaftLog {
     log.truncate_from(log.get_next_index() - 10).unwrap();
     log
 }
+
+test_releases!(missing_replica_blocks_until_it_is_abandoned below version 4);
+fn missing_replica_blocks_until_it_is_abandoned(release: &str) {
+    let fixture = Fixture::extract(release, "killed");
+    // This replica exits at its start.
+    fixture.run_shell("rm -r cluster/data/ledger-2; touch cluster/data/ledger-2");
+    let _dev = fixture.start_dev("--migrate", "sealed");
+    let error = fixture.run_failing("recover --nothing-lost");
+    assert!(error.contains("add --abandon-replica ledger-2"), "{error}");
+    fixture.run("recover --nothing-lost --abandon-replica ledger-2");
+    fixture.check_tokens_and_retries(&fixture.manifest);
+    fixture.check_new_leaves(&["wide"]);
+}

@@ -138,3 +138,15 @@ fn finishes_an_interrupted_move_and_fences_its_source() {
         assert!(error.contains("moved to other stores"), "{error}");
     }
 }
+
+#[test]
+fn refuses_records_that_lack_the_accepted_mark() {
+    let fixture = Fixture::extract("0.2.0", "replaced");
+    // The set of stores 0, 1 and 2 is as it was before the move, and the disks are not.
+    fixture.run_shell("rm -r stores; cp -Rp killed/stores .; cp killed/cluster/dev.toml cluster");
+    let _dev = fixture.start_dev("--migrate", "sealed");
+    for assertion in ["--nothing-lost", "--restored --stores-intact --yes"] {
+        let error = fixture.run_failing(&format!("recover {assertion}"));
+        assert!(error.contains("stores were rolled back"), "{error}");
+    }
+}
