@@ -7,7 +7,7 @@ use leafsign_testkit::simulator::{
 };
 use rayon::prelude::*;
 
-use crate::returning_replica::assert_waits_for;
+use crate::returning_replica::{assert_waits_for, assert_waits_for_store_of};
 use crate::script::*;
 use crate::seals::create_tolerant_settings;
 
@@ -119,7 +119,7 @@ fn elects_a_leader_once_confirmed_although_the_highest_log_cannot_reach_the_stor
         cut_links(world, vec![nodes[0]], world.list_stores(), Cut::Drop, 60_000);
         kill(world, nodes.clone(), 0);
         // Its head has a mark that the other logs lack, as it would after the rollback of one of them.
-        assert_waits_for(world, nodes[0])?;
+        assert_waits_for_store_of(world, nodes[0])?;
         recover_nothing_lost(world)?;
         measure_max_latency(world, 6000).map(drop)
     });

@@ -6,16 +6,31 @@ use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, Property, Settings, W
 use crate::SEED_COUNT;
 use crate::script::*;
 
-/// Requires that nothing is signed, and that the status names `absent`.
+/// Requires that nothing is signed, and that the status names `absent` with its remedy.
 pub fn assert_waits_for(world: &mut World, absent: NodeId) -> Outcome {
+    let (advice, slot) = wait_without_signing(world, absent)?;
+    assert!(advice.contains(&format!("Start or reconnect {slot} on its own disk")), "{advice}");
+    Ok(())
+}
+
+/// Like [`assert_waits_for`], for a replica that runs, and cannot reach its store.
+pub fn assert_waits_for_store_of(world: &mut World, replica: NodeId) -> Outcome {
+    let (advice, slot) = wait_without_signing(world, replica)?;
+    assert!(advice.contains(&format!("{slot} runs, but cannot use its head")), "{advice}");
+    Ok(())
+}
+
+/// Returns the advice, and the slot of `absent`.
+fn wait_without_signing(
+    world: &mut World,
+    absent: NodeId,
+) -> Outcome<(String, leafsign_protocol::Slot)> {
     let end_ms = world.now_ms + world.settings.timing.max_pause_ms + 4000;
     while world.now_ms < end_ms {
         assert!(!try_sign(world, 0, MAIN_KEY, 500)?, "an unconfirmed majority signed");
         world.run_for(100)?;
     }
-    let (advice, slot) = (wait_for_seal(world)?, absent.get_slot().expect("it is a replica"));
-    assert!(advice.contains(&format!("Start or reconnect {slot} on its own disk")), "{advice}");
-    Ok(())
+    Ok((wait_for_seal(world)?, absent.get_slot().expect("it is a replica")))
 }
 
 /// Signs while one follower is isolated, and stops the leader, the other follower and the signer.

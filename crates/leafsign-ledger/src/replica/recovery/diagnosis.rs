@@ -205,7 +205,11 @@ impl GroupView<'_> {
         });
         let are_stores_behind = self.heads == HeadsAssessment::Behind
             || is_majority(missing_heads.count(), self.nodes.replica_count);
-        match self.has_heads && are_stores_behind {
+        // A later generation has stores of its own, so these heads lack its entries without a rollback.
+        let generation = self.log.get_last_ballot().term.epoch.get_generation();
+        let is_superseded =
+            self.nodes.highest_commit.is_some_and(|it| it.term.epoch.get_generation() > generation);
+        match self.has_heads && are_stores_behind && !is_superseded {
             true => SealCause::StoresRolledBack,
             false => SealCause::RolledBack(loss),
         }
