@@ -32,7 +32,7 @@ from key_losses import run_key_losses
 from leader_changes import LeaderChanges
 from link_faults import LinkFaults
 from liveness import LivenessFaults
-from mutants import check_mutants, check_overload_mutants, check_restore_mutants
+from mutants import check_generation_mutants, check_mutants, check_overload_mutants, check_restore_mutants
 from overload import check_phases, describe_phases, run_overload
 from postgres import PostgresServer
 from restores import run_restores
@@ -52,7 +52,12 @@ FULL_SET = (
 SNAPSHOT_SET = ("criu", "qemu", *PARTIAL_REVERTS)
 UPGRADE_SET = ("upgrade", "upgrade-crash-1", "upgrade-crash-2")
 SCENARIOS = (*FULL_SET, *SNAPSHOT_SET, *UPGRADE_SET, "first-release", "short")
-MUTANT_CHECKS = {"dev-a": check_mutants, "restores": check_restore_mutants, "overload-3": check_overload_mutants}
+MUTANT_CHECKS = {
+    "dev-a": check_mutants,
+    "restores": check_restore_mutants,
+    "stores-lost": check_generation_mutants,
+    "overload-3": check_overload_mutants,
+}
 SCENARIO_TIMEOUT_S = 600
 
 

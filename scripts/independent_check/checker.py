@@ -36,6 +36,7 @@ def check_history(history: History) -> list[Finding]:
     return [
         *history.findings,
         *checker.check_signatures(),
+        *checker.check_sectors(),
         *checker.check_retries(),
         *checker.check_counters(),
         *checker.check_restrictions(),
@@ -51,6 +52,17 @@ def parse_levels(params: str) -> list[tuple[int, int]]:
 
 def compute_capacity(key: Key) -> int:
     return 1 << sum(height for height, _ in parse_levels(key.params))
+
+
+@cache
+def compute_sector(key: Key, step: int) -> range:
+    """Returns the leaves of the generation that is `step` after the one that created `key`, as the manual states them."""
+    capacity, levels = compute_capacity(key), parse_levels(key.params)
+    if step == 0:
+        default_count = capacity // 8 if capacity >= 1024 else 0
+        return range(capacity - (default_count if key.recovery_leaves is None else key.recovery_leaves))
+    start, unit = compute_sector(key, step - 1).stop, 1 << levels[1][0] if len(levels) == 2 else 1
+    return range(start, start + ((capacity - start) // unit + 1) // 2 * unit)
 
 
 @cache
@@ -132,6 +144,15 @@ class Checker:
             ceiling = key.burst + key.max_rate * (attempt.end - key.creation_start)
             if parsed.leaf_index > ceiling and self.history.count_restores(attempt.end) == 0:
                 yield Finding("pacing", f"{describe_attempt(attempt)}, above the ceiling {ceiling:.0f}")
+
+    def check_sectors(self) -> Iterator[Finding]:
+        """A leaf belongs to a generation that ran between its request's first attempt and the reply."""
+        get_generation = self.history.get_generation
+        # Without a later generation, an earlier release may have used the whole key.
+        for attempt, parsed in self.signed if get_generation() else ():
+            generations = range(get_generation(self.first_starts[attempt.request]), get_generation(attempt.end) + 1)
+            if not any(parsed.leaf_index in self._get_sector(attempt.request.key, g) for g in generations):
+                yield Finding("P1-sector", f"{describe_attempt(attempt)}, outside the sectors of {generations}")
 
     def check_retries(self) -> Iterator[Finding]:
         is_retained = self.history.is_retained
@@ -248,9 +269,12 @@ class Checker:
         sample_ends = [sample.end for sample in samples]
         for sample in samples:
             counters = (sample.spent, sample.skipped, sample.leased, sample.remaining)
-            if min(counters) < 0 or not sum(counters) == sample.capacity == compute_capacity(self.history.keys[key]):
+            if min(*counters, sample.leased - sample.recovery_leaves) < 0 or not sum(
+                counters
+            ) == sample.capacity == compute_capacity(self.history.keys[key]):
                 yield Finding("P4-sum", str(sample))
-            if sample.state != "frozen" and (sample.state == "exhausted") != (sample.leased + sample.remaining == 0):
+            usable_count = sample.leased - sample.recovery_leaves + sample.remaining
+            if sample.state != "frozen" and (sample.state == "exhausted") != (usable_count == 0):
                 yield Finding("P4-state", str(sample))
             # Leaves of lost histories count too: they are spent or skipped, never available.
             return_count = bisect_left(return_ends, sample.start)
@@ -278,21 +302,28 @@ class Checker:
             yield from self._check_skip(earlier, sample)
 
     def _check_skip(self, earlier: StatusSample, later: StatusSample) -> Iterator[Finding]:
-        """Only a restore skips leaves, and with intact stores no more than its documented cost."""
+        """Only a restore skips leaves, and no more than its documented cost."""
         history = self.history
         restores = [r for r in history.restores if earlier.start < r.time < later.end]
         if not restores:
             if later.skipped > earlier.skipped:
                 yield Finding("P4-skipped", f"{earlier}, then {later} without a restore")
-        elif not any(restore.skips_by_time for restore in restores):
+        else:
             levels = parse_levels(history.keys[later.key].params)
             tree_size = 1 << levels[1][0] if len(levels) == 2 else 0
             # Each of these attempts can have spent one leaf, or added one to the reserve while it waited.
             attempt_count = len(self._list_attempts(earlier, later))
             reserve = later.capacity // RESERVE_DIVISOR
             limit = attempt_count + len(restores) * (reserve + tree_size)
+            if (generation := history.get_generation(later.end)) > history.get_generation(earlier.start):
+                limit += max(0, self._get_sector(later.key, generation).start - earlier.spent - earlier.skipped)
             if later.spent + later.skipped - earlier.spent - earlier.skipped > limit:
                 yield Finding("P4-skip-cost", f"{earlier}, then {later}: more than {limit} leaves are gone")
+
+    def _get_sector(self, name: str, generation: int) -> range:
+        key = self.history.keys[name]
+        step = generation - self.history.get_generation(key.creation_start)
+        return compute_sector(key, step) if step >= 0 else range(0)
 
     def _list_attempts(self, earlier: StatusSample, later: StatusSample) -> list[Attempt]:
         """Returns the attempts that the ledger can have admitted between two samples of their key."""
@@ -341,7 +372,9 @@ class Checker:
                 returns = self.first_returns[request.key].values()
                 bound_count = sum(self.first_starts[other.request] < attempt.end for other in returns)
                 final = history.final_samples.get(request.key)
-                return self._is_incomplete() or (final is not None and bound_count + final.skipped == final.capacity)
+                return self._is_incomplete() or (
+                    final is not None and bound_count + final.skipped + final.recovery_leaves == final.capacity
+                )
         return False
 
     def _is_incomplete(self) -> bool:

@@ -137,8 +137,9 @@ class Client:
         expected = {"name": name, "params": "h15w8/h15w8", "hash": "sha256", **fields}
         self.history.expect_equal(f"status of key {name}", {k: status[k] for k in expected}, expected)
         public_key = self.call_admin("GET", f"/v1/keys/{name}/public-key")[0].body
+        recovery_leaves = status["recovery_leaves"] if "recovery_leaves" in fields else None
         self.history.keys[name] = Key(
-            status["params"], status["hash"], public_key, status["max_rate"], status["burst"], start
+            status["params"], status["hash"], public_key, status["max_rate"], status["burst"], start, recovery_leaves
         )
 
     def create_team(self, name: str, keys: list[str], **fields: object) -> Token:
@@ -158,7 +159,8 @@ class Client:
         if reply.status != 200:
             return None
         status = reply.parse_json()
-        counters = (status[name] for name in COUNTERS)
+        # Release 0.4.0 has no recovery leaves.
+        counters = (*(status[name] for name in COUNTERS), status.get("recovery_leaves", 0))
         sample = StatusSample(key, signer, start, time.monotonic(), status["state"], *counters)
         self.history.samples.append(sample)
         return sample

@@ -53,6 +53,8 @@ class StatusSample:
     skipped: int
     leased: int
     remaining: int
+    # Part of `leased`.
+    recovery_leaves: int
 
 
 @dataclass(frozen=True)
@@ -63,6 +65,8 @@ class Key:
     max_rate: int
     burst: int
     creation_start: float
+    # The field of the key's creation, if it had one.
+    recovery_leaves: int | None
 
 
 @dataclass
@@ -91,7 +95,8 @@ class Restore:
     time: float
     copy_time: float
     kept_until: float
-    skips_by_time: bool = False
+    # The one in which the ledger goes on.
+    generation: int = 0
 
 
 @dataclass(frozen=True)
@@ -154,13 +159,16 @@ class History:
             detail = f"{description}: got {actual!r:.400}, expected {expected!r:.400}"
             self.findings.append(Finding("interface", detail))
 
-    def add_restore(self, time: float, copy_time: float, is_backup: bool, skips_by_time: bool = False) -> None:
+    def add_restore(self, time: float, copy_time: float, is_backup: bool, starts_generation: bool = False) -> None:
         """A backup holds only committed entries. A disk knows an entry to be committed from a later one that it holds."""
         kept_until = copy_time
         if not is_backup:
             starts = (a.start for a in self.attempts if a.status == 200 and a.end < copy_time)
             kept_until = max(starts, default=-inf) - COMMIT_LAG_S
-        self.restores.append(Restore(time, copy_time, kept_until, skips_by_time))
+        self.restores.append(Restore(time, copy_time, kept_until, self.get_generation() + starts_generation))
+
+    def get_generation(self, time: float = inf) -> int:
+        return max((restore.generation for restore in self.restores if restore.time <= time), default=0)
 
     def find_longest_gap(self, start: float, end: float) -> float:
         """Returns the longest time from `start` to `end` in which no client received a signature."""

@@ -296,7 +296,7 @@ class Interface:
             "sign --key cli file other --output both.sig", "key create k --params h6w8", "dev --ledgers 2",
             f"recover {operator}", f"recover {operator} --nothing-lost --restored",
             f"recover {operator} --restored --stores-lost", f"recover {operator} --nothing-lost --stores-intact",
-            f"recover {operator} --restored --stores-intact --stores-lost --no-earlier-restore",
+            f"recover {operator} --restored --stores-intact --stores-lost --generation 1",
         ):  # fmt: skip
             run(2, *command.split())
 

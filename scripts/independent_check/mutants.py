@@ -33,6 +33,14 @@ def check_restore_mutants(history: History) -> tuple[int, list[Finding]]:
     return len(checks), list_undetected(checks.items())
 
 
+def check_generation_mutants(history: History) -> tuple[int, list[Finding]]:
+    """Like `check_mutants`, with each generation's number lowered by one, so that its leaves are another's."""
+    restores = [replace(restore, generation=restore.generation - 1) for restore in history.restores]
+    checker = Checker(replace(history, restores=restores))
+    checks = {"P1-sector": checker.check_sectors(), "P4-skip-cost": checker.check_counters()}
+    return len(checks), list_undetected(checks.items())
+
+
 def check_overload_mutants(history: History) -> tuple[int, list[Finding]]:
     mutants = list(create_overload_mutants(history))
     return len(mutants), list_undetected((rule, check_phases(mutant)) for rule, mutant in mutants)

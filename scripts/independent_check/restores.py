@@ -19,6 +19,13 @@ from history import Restriction
 from stores import Objects
 from workload import Workload
 
+# The steps start up to 14 generations. `default` has leaves in 15, and the other keys run out earlier.
+MANY_GENERATIONS_KEY_FIELDS: dict[str, dict[str, object]] = {
+    "default": {"recovery_leaves": 1 << 29},
+    "hot": {"recovery_leaves": 1 << 14},
+    "paced": {"recovery_leaves": 1 << 14},
+}
+
 
 @dataclass(frozen=True)
 class Copy:
@@ -29,7 +36,7 @@ class Copy:
 
 
 def run_restores(cluster: Cluster, seed: int, loses_stores: bool) -> None:
-    workload = Workload(cluster, seed)
+    workload = Workload(cluster, seed, MANY_GENERATIONS_KEY_FIELDS if loses_stores else None)
     Restores(cluster, workload, random.Random(seed), loses_stores).run_steps()
     workload.settle_requests()
 
@@ -73,7 +80,6 @@ class Restores:
         self.history = cluster.history
         self.workload = workload
         self.generator = generator
-        self.receipts: list[Path] = []
         self.revoked_token = workload.client.create_token("large")
         workload.extra_tokens.append(self.revoked_token)
 
@@ -134,26 +140,22 @@ class Restores:
         self.recover_ledger()
 
     def restore_branch(self, copy: Copy) -> None:
-        """The signers remember the latest restore, so a skip by time must refuse every older receipt."""
+        """The signers remember the latest generation, so its number and each earlier one must be refused."""
+        used_generation = self.history.get_generation()
         self.roll_back(self.cluster.ledgers, copy)
-        if self.loses_stores:
-            options = ("--restored", "--stores-lost", "--receipt-output", "refused.json", "--yes")
-            self.refuse_recovery(*options, "--no-earlier-restore")
-            if len(self.receipts) > 1:
-                self.refuse_recovery(*options, "--receipt", self.receipts[-2])
-            self.refuse_recovery(*options, "--receipt", self.receipts[-1], "--stopped-at", int(time.time()) - 60)
+        for generation in {1, used_generation} if self.loses_stores else ():
+            self.refuse_recovery("--restored", "--stores-lost", "--generation", generation, "--yes")
         self.recover_ledger()
 
     def restore_backup(self, backup: Copy) -> None:
         self.stop_history(self.cluster.nodes, backup)
-        stopped_at = int(time.time()) + 1
         for node in self.cluster.nodes:
             empty_directory(node.data_dir)
         data_dir = self.generator.choice(self.cluster.ledgers).data_dir
         self.cluster.run_command(0, "cluster", "restore", "--backup", backup.directory, "--data-dir", data_dir)
         self.cluster.start_nodes(self.cluster.nodes)
         self.refuse_recovery("--nothing-lost")
-        self.recover_ledger(*(("--stopped-at", stopped_at) if self.loses_stores else ()))
+        self.recover_ledger()
 
     def restore_mixed_copies(self, copies: list[Copy]) -> None:
         """`copies[0]` must be an ancestor of the others."""
@@ -227,13 +229,14 @@ class Restores:
         self.recover_ledger()
 
     def interrupt_recovery(self, first: Copy, second: Copy) -> None:
-        """The runbook says that a failed `recover` that wrote a receipt makes it the latest."""
+        """Kills the replicas once `recover` has claimed the stores."""
         self.roll_back(self.cluster.ledgers, first)
         self.cluster.wait_until_sealed()
         time.sleep(1.5)
+        contents = {store: store.read_objects() for store in self.cluster.stores}
         with ThreadPoolExecutor(1) as pool:
             pool.submit(self.run_recover, None, "--timeout", 4)
-            wait_until("receipt", lambda: self.sealed.end < inf and self.receipts[-1].exists())
+            wait_until("claim of every store", lambda: all(s.read_objects() != old for s, old in contents.items()))
             time.sleep(self.generator.choice((0, 0.05, 0.3)))
             self.stop_history(self.cluster.ledgers, second)
         restore_disks(self.cluster.ledgers, second)
@@ -306,10 +309,10 @@ class Restores:
         return result.returncode == 0
 
     def run_recover_command(self, *options: object) -> subprocess.CompletedProcess[str]:
-        earlier = ("--receipt", self.receipts[-1]) if self.receipts else ("--no-earlier-restore",)
         if self.loses_stores:
-            options = ("--stores-lost", *earlier, *options)
-        self.receipts.append(self.cluster.directory / f"receipt-{len(self.receipts)}.json")
+            options = ("--stores-lost", "--generation", self.history.get_generation(), *options)
         self.sealed.end = time.monotonic()
-        options = ("--restored", "--receipt-output", self.receipts[-1], "--yes", *options)
+        # No receipt is beside the operator's file, so only the nodes and the stores show a used generation.
+        receipt_path = self.cluster.directory / f"receipt-{time.monotonic_ns()}.json"
+        options = ("--restored", "--receipt-output", receipt_path, "--yes", *options)
         return recover_accepting_key_loss(self.cluster, *options)

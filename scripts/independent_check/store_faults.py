@@ -38,7 +38,7 @@ class StoreFaults(Faults):
             "two stores: STALE_READS and NEVER_ANSWERS": partial(
                 self.impair_majority, StoreFault.STALE_READS, StoreFault.NEVER_ANSWERS
             ),
-            "two stores are emptied, and refilled": self.empty_majority,
+            "two stores are emptied, and their objects return": self.empty_majority,
             "the leader's store never answers; the leader is killed": self.kill_leader_without_store,
             "one store is stale; all replicas are killed": self.kill_replicas_with_stale_store,
             "the leader is killed while two stores are down": self.kill_leader_without_majority,
@@ -86,17 +86,26 @@ class StoreFaults(Faults):
         self.refill_stores([store])
 
     def empty_majority(self) -> None:
+        """The scenario `key-losses` covers the permanent loss, which needs a generation."""
         stores = self.generator.sample(self.cluster.stores, 2)
+        # No write may fall between the read and the deletion, or the return would be a rollback.
+        for store in stores:
+            store.set_fault(StoreFault.REFUSES_WRITES)
+        time.sleep(1)
+        contents = [store.read_objects() for store in stores]
         for store in stores:
             store.replace_objects({})
+            store.set_fault(StoreFault.NONE)
         self.expect_no_signing()
         self.cluster.run_operator_command(1, "cluster", "refill-stores", "--timeout", 3)
-        self.refill_stores(stores, "--stores-lost")
+        for store, objects in zip(stores, contents, strict=True):
+            self.cluster.history.expect_equal("objects of an emptied store (S9)", store.read_objects(), {})
+            store.replace_objects(objects)
 
-    def refill_stores(self, stores: list[Store], *options: str) -> None:
+    def refill_stores(self, stores: list[Store]) -> None:
         expect_equal = self.cluster.history.expect_equal
         expect_equal("records before refill-stores (S9)", any(store.read_objects() for store in stores), False)
-        self.cluster.run_operator_command(0, "cluster", "refill-stores", *options)
+        self.cluster.run_operator_command(0, "cluster", "refill-stores")
         expect_equal("records after refill-stores", all(store.read_objects() for store in stores), True)
 
     def roll_back_one_store(self) -> None:

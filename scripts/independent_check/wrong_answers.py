@@ -42,8 +42,8 @@ def run_wrong_answers(cluster: Cluster, seed: int) -> None:
         ),
     ]
     answers.generator.shuffle(steps)
-    # Last, because only the descendants of a skip by time can trust the stores again.
-    steps.append(("false --stores-lost, --no-earlier-restore and --stopped-at", partial(answers.deny_stores, backup)))
+    # Last, because it leaves the keys few leaves.
+    steps.append(("a false --stores-lost", partial(answers.deny_stores, backup)))
     for name, step in steps:
         if cluster.step_filter in name:
             with record_step(cluster.history, name):
@@ -89,7 +89,7 @@ class WrongAnswers(Restores):
             config_path.write_text("head_stores = [1, 2, 0]\n" + config_path.read_text())
         cluster.start_nodes(cluster.ledgers)
         cluster.wait_until_sealed()
-        cluster.run_operator_command(1, "cluster", "refill-stores", "--stores-lost", "--timeout", 10)
+        cluster.run_operator_command(1, "cluster", "refill-stores", "--timeout", 10)
         time.sleep(2)
         cluster.kill_nodes(cluster.nodes)
         cluster.write_configs()
@@ -153,18 +153,14 @@ class WrongAnswers(Restores):
         self.resume_teams()
 
     def deny_stores(self, backup: Copy) -> None:
-        """Refusing this answer and accepting it are both safe."""
-        self.stop_history(self.cluster.nodes, backup)
-        self.history.restores[-1] = replace(self.history.restores[-1], skips_by_time=True)
+        """A generation starts on intact stores too, and a later restore on them stays in it."""
+        self.cluster.kill_nodes(self.cluster.nodes)
+        self.loses_stores = True
+        self.record_restore(backup)
         self.start_from_backup(backup)
-        self.cluster.wait_until_sealed()
-        stopped_at = int(time.time() - time.monotonic() + backup.time) + 2
-        for options in (("--stopped-at", stopped_at), ()):
-            if self.cluster.get_state() == "sealed":
-                self.run_recover(None, "--stores-lost", "--no-earlier-restore", "--timeout", 10, *options)
-        if self.cluster.get_state() == "sealed":
-            self.run_recover(0)
-        self.resume_teams()
+        self.recover_ledger()
+        self.loses_stores = False
+        self.restore_on_clean_directories(backup)
 
     def refuse_restore_beside(self, serving: Cluster) -> None:
         """`serving` must go on signing."""
