@@ -247,8 +247,11 @@ fn recover_needs_exactly_one_complete_assertion() {
         "--nothing-lost --receipt-output r",
         "--nothing-lost --stores-lost",
         "--restored --stores-lost",
-        "--restored --stores-lost --stores-intact --no-earlier-restore",
-        "--restored --no-earlier-restore --receipt q --receipt-output r",
+        "--restored --stores-lost --stores-intact --generation 1",
+        "--restored --generation 1",
+        "--restored --stores-lost --generation 0",
+        "--restored --stores-lost --generation 32",
+        "--nothing-lost --generation 1",
     ] {
         let mut command = Command::new(env!("CARGO_BIN_EXE_leafsign"));
         command.args(["recover", "--operator-config", "absent.toml"]).args(args.split_whitespace());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use leafsign_testkit::cluster::{Node, wait_until};
 
-use crate::recovery_fixture::RecordedCluster;
+use crate::recovery_fixture::{RecordedCluster, format_generation_command};
 use crate::signing_fixture::create_builder;
 use leafsign_testkit::cluster::ClusterBuilder;
 
@@ -73,7 +73,7 @@ fn resubmitted_key_creation_waits_for_the_records() {
     let cluster = &recorded.fixture.cluster;
     // The heads stay, so the ledger commits the key, but no majority of the records can hold it.
     recorded.run_shell(&format!("cd '{}' && rm 1/record* 2/record*", directory.path().display()));
-    let creation = cluster.spawn_command(["key", "create", "new", "--params", "h5w4"]);
+    let creation = cluster.spawn_command(["key", "create", "new", "--params", "h10w4"]);
     wait_until("the key is committed", || {
         recorded.fixture.is_successful("leafsign key status new").then_some(())
     });
@@ -83,12 +83,13 @@ fn resubmitted_key_creation_waits_for_the_records() {
     }
     std::thread::sleep(Duration::from_secs(2));
     assert!(creation.is_running(), "the creation ended: {}", creation.read_log());
-    recorded.run_shell("leafsign cluster refill-stores --stores-lost");
+    recorded.restart_all_nodes();
+    recorded.run_shell(&format_generation_command(1));
     assert!(creation.wait_for_exit().success(), "{}", creation.read_log());
 }
 
 #[test]
-fn skip_by_time_refuses_to_ignore_a_receipt_beside_the_operator_file() {
+fn refuses_a_generation_that_only_a_receipt_beside_the_operator_file_shows() {
     let directory = tempfile::tempdir().unwrap();
     let recorded = RecordedCluster::start_with_directories(directory.path());
     let cluster = &recorded.fixture.cluster;
@@ -99,12 +100,12 @@ fn skip_by_time_refuses_to_ignore_a_receipt_beside_the_operator_file() {
         recorded.restore_all_nodes("old");
         recorded.wait_for_status("sealed", "");
     };
-    let restore = "leafsign recover --restored --stores-lost --yes";
     lose_everything();
-    recorded.run_shell(&format!("{restore} --no-earlier-restore && cp receipt-*.json first.json"));
-    lose_everything();
-    recorded.assert_failure(&format!("{restore} --no-earlier-restore"), "pass --receipt");
-    recorded.run_shell(&format!("{restore} --receipt first.json"));
-    lose_everything();
-    recorded.assert_failure(&format!("{restore} --receipt first.json"), "pass --receipt");
+    for generation in [1, 2] {
+        recorded.run_shell(&format_generation_command(generation));
+        lose_everything();
+        for used_generation in 1..=generation {
+            recorded.assert_failure(&format_generation_command(used_generation), "receipt-");
+        }
+    }
 }

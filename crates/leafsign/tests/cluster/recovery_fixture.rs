@@ -2,11 +2,12 @@
 
 use std::collections::VecDeque;
 use std::path::Path;
+use std::process::Command;
 
 use leafsign_bench::check::LeafChecker;
 use leafsign_client::Signature;
 use leafsign_protocol::Epoch;
-use leafsign_testkit::cluster::{Cluster, ClusterBuilder, Node, wait_until};
+use leafsign_testkit::cluster::{Cluster, ClusterBuilder, Node, expect_success, wait_until};
 
 use crate::signing_fixture::{Fixture, create_builder};
 
@@ -33,6 +34,19 @@ pub struct Runbook {
 /// Returns the URLs of the stores `0`, `1` and `2` in `parent`.
 pub fn list_directory_stores(parent: &Path) -> Vec<String> {
     (0..3).map(|index| format!("file://{}/{index}", parent.display())).collect()
+}
+
+pub fn format_generation_command(generation: u8) -> String {
+    format!("leafsign recover --restored --stores-lost --generation {generation} --yes")
+}
+
+/// Starts `node` with only its wall clock off by `offset`, such as `-45s`.
+pub fn start_with_clock_offset(node: &Node, offset: &str) {
+    let library =
+        expect_success(Command::new("faketime").args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]));
+    let variables =
+        [("LD_PRELOAD", library.trim()), ("FAKETIME", offset), ("DONT_FAKE_MONOTONIC", "1")];
+    node.spawn(node.create_command().envs(variables));
 }
 
 impl RecordedCluster {
@@ -132,7 +146,8 @@ impl RecordedCluster {
         self.fixture.cluster.wait_until_ready();
         self.assert_retries_match(kept_round_count);
         let status = self.fixture.get_status();
-        assert_eq!((status.spent, status.leased), ((kept_round_count * ROUND_LEN) as u64, 0));
+        assert_eq!(status.spent, (kept_round_count * ROUND_LEN) as u64);
+        assert_eq!(status.leased, status.recovery_leaves);
         let last_used = self.rounds.iter().flatten().map(|signature| signature.leaf_index).max();
         self.sign_round();
         let first_new =
@@ -140,6 +155,25 @@ impl RecordedCluster {
         assert!(first_new > last_used, "leaf {first_new:?} is not above leaf {last_used:?}");
         assert_eq!(first_new, Some(status.spent + status.skipped));
         self.skipped_count = status.skipped;
+    }
+
+    /// Like [`Self::assert_restored`], and asserts that signing starts at the first leaf of `generation`.
+    pub fn assert_generation_started(&mut self, generation: u8, kept_round_count: usize) {
+        self.assert_restored(kept_round_count);
+        let status = self.fixture.get_status();
+        let first_leaf = self.skipped_count + (kept_round_count * ROUND_LEN) as u64;
+        assert_eq!(first_leaf, status.capacity - (status.capacity >> (generation + 2)));
+    }
+
+    /// Starts `generation` from data that holds every round, and asserts that no binding is lost.
+    pub fn start_generation(&mut self, generation: u8) {
+        self.run_shell(&format_generation_command(generation));
+        self.assert_generation_started(generation, self.rounds.len());
+    }
+
+    pub fn restart_all_nodes(&self) {
+        self.fixture.cluster.list_nodes().for_each(Node::kill);
+        self.fixture.cluster.list_nodes().for_each(Node::start);
     }
 
     /// Asserts that the ledger has noticed a rollback, and refuses the routine command.

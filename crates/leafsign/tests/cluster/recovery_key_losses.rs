@@ -5,7 +5,7 @@ use std::path::Path;
 use leafsign_testkit::cluster::Node;
 use leafsign_testkit::s3::StoreFault;
 
-use crate::recovery_fixture::{RecordedCluster, list_directory_stores};
+use crate::recovery_fixture::{RecordedCluster, format_generation_command, list_directory_stores};
 use crate::recovery_stores::Stores;
 
 const RESTORED: &str = "leafsign recover --restored --yes";
@@ -65,28 +65,26 @@ fn restore_names_each_key_that_the_data_lacks() {
 }
 
 #[test]
-fn two_emptied_stores_cost_no_leaf_while_a_process_survives() {
+fn two_emptied_stores_cost_a_generation_and_no_binding() {
     let directory = tempfile::tempdir().unwrap();
     let mut recorded = RecordedCluster::start_with_directories(directory.path());
-    recorded.run_shell("leafsign key create unused --params h5w4");
-    for restarts_replicas in [false, true] {
+    recorded.run_shell("leafsign key create unused --params h10w4");
+    for (generation, restarts_replicas) in [(1, false), (2, true)] {
         empty_two_stores(&recorded, directory.path());
         if restarts_replicas {
             recorded.fixture.cluster.ledgers.iter().for_each(Node::kill);
             recorded.fixture.cluster.ledgers.iter().for_each(Node::start);
-            assert_refill_advised(&recorded, directory.path());
+            assert_generation_advised(&recorded, directory.path());
         }
         recorded.assert_failure(REFILL, "--stores-lost");
         assert_eq!(recorded.fixture.post_message(0, "key", "empty", b"empty").status, 503);
-        recorded.run_shell(&format!("{REFILL} --stores-lost; leafsign cluster status --wait"));
-        recorded.fixture.cluster.wait_until_ready();
-        recorded.assert_nothing_lost();
-        assert_eq!(recorded.fixture.run_json("key status unused")["remaining"], 32);
+        recorded.start_generation(generation);
+        assert_eq!(recorded.fixture.run_json("key status unused")["remaining"], 128 >> generation);
     }
 }
 
 #[test]
-fn stores_that_are_gone_are_replaced_without_a_skip_while_a_signer_survives() {
+fn generation_replaces_unreachable_stores_and_loses_no_binding() {
     let (stores, directory) = (Stores::start(3), tempfile::tempdir().unwrap());
     let mut recorded = stores.start_cluster();
     stores.proxies[1..].iter().for_each(|proxy| proxy.set_fault(StoreFault::Unreachable));
@@ -95,13 +93,11 @@ fn stores_that_are_gone_are_replaced_without_a_skip_while_a_signer_survives() {
     cluster.write_spec();
     cluster.run_command("cluster init spec.toml --output-directory .".split(' '));
     cluster.ledgers.iter().for_each(Node::restart);
-    recorded.run_shell(&format!("{REFILL} --stores-lost; leafsign cluster status --wait"));
-    recorded.fixture.cluster.wait_until_ready();
-    recorded.assert_nothing_lost();
+    recorded.start_generation(1);
 }
 
 #[test]
-fn skip_by_time_names_each_key_that_it_exhausts() {
+fn generation_names_each_key_that_it_exhausts() {
     let directory = tempfile::tempdir().unwrap();
     let mut recorded = RecordedCluster::start_with_directories(directory.path());
     recorded.run_shell("leafsign key create unused --params h5w4");
@@ -109,27 +105,28 @@ fn skip_by_time_names_each_key_that_it_exhausts() {
     empty_two_stores(&recorded, directory.path());
     recorded.fixture.cluster.list_nodes().for_each(Node::kill);
     recorded.fixture.cluster.list_nodes().for_each(Node::start);
-    recorded.assert_failure(&format!("{REFILL} --stores-lost"), "every process has restarted");
+    recorded.assert_failure(REFILL, "--stores-lost");
 
-    let restore = format!("{RESTORED} --stores-lost --no-earlier-restore");
-    recorded.assert_failure(&restore, "Key unused can never sign again: the skip exhausts it");
+    let restore = format_generation_command(1);
+    recorded.assert_failure(&restore, "Key unused can never sign again: it has no leaf left");
     recorded.assert_failure(&restore, "--accept-key-loss unused");
     recorded.run_shell(&format!("{restore} --accept-key-loss unused"));
-    recorded.assert_restored(2);
+    recorded.assert_generation_started(1, 2);
     assert_eq!(recorded.fixture.run_json("key status unused")["remaining"], 0);
 }
 
 /// Empties stores 1 and 2 in `parent`.
 fn empty_two_stores(recorded: &RecordedCluster, parent: &Path) {
     recorded.run_shell(&format!("rm '{}'/[12]/{{record,head-*}}", parent.display()));
-    assert_refill_advised(recorded, parent);
+    assert_generation_advised(recorded, parent);
 }
 
-/// Asserts that the advice names the cheapest command, and does not blame store 0 in `parent`.
+/// Asserts that the advice lists the cheaper check before a generation, and does not blame store 0 in `parent`.
 #[track_caller]
-fn assert_refill_advised(recorded: &RecordedCluster, parent: &Path) {
-    let status = recorded.wait_for_status("sealed", "refill-stores");
+fn assert_generation_advised(recorded: &RecordedCluster, parent: &Path) {
+    let status = recorded.wait_for_status("sealed", "--stores-lost --generation N");
     let (advice, _) = status.split_once("\n\n").unwrap();
-    assert!(advice.contains("Do not restart") && advice.contains("--stores-lost"), "{status}");
+    let (cheaper_remedies, _) = advice.split_once("--generation").unwrap();
+    assert!(cheaper_remedies.contains("leads to the right server"), "{status}");
     assert!(!advice.contains(&list_directory_stores(parent)[0]), "{status}");
 }

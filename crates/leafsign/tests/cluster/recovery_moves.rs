@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use http::{Method, StatusCode};
 use leafsign_protocol::operator::{HeadStatus, StoreState};
-use leafsign_testkit::cluster::{Node, wait_until};
+use leafsign_testkit::cluster::{Node, copy_directory, wait_until};
 use leafsign_testkit::s3::{FaultProxy, StoreFault};
 
-use crate::operations::read_metric;
 use crate::recovery::STORE_MOVE;
-use crate::recovery_fixture::{RecordedCluster, Runbook, list_directory_stores};
+use crate::recovery_fixture::{
+    RecordedCluster, Runbook, format_generation_command, list_directory_stores,
+};
 use crate::recovery_stores::Stores;
 use crate::signing_fixture::create_builder;
 
@@ -51,7 +52,7 @@ fn moves_to_other_stores_under_load_and_retires_the_old_one() {
 }
 
 #[test]
-fn recovery_on_other_stores_needs_the_current_urls_of_the_old_ones() {
+fn generation_needs_no_credentials_of_the_old_stores() {
     let (mut stores, directory) = (Stores::start(0), tempfile::tempdir().unwrap());
     // A `FaultProxy` accepts any credentials.
     stores.urls = ["a", "b", "c"].map(|prefix| stores.server.get_store_url(prefix)).into();
@@ -65,35 +66,18 @@ fn recovery_on_other_stores_needs_the_current_urls_of_the_old_ones() {
     let urls = Vec::from_iter(stores.urls.iter().map(|url| url.replace(&old_path, &new_path)));
     restore_with_stores(&recorded, &list_directory_stores(directory.path()));
 
-    let mut command = "leafsign recover --restored --stores-lost --no-earlier-restore --yes --accept-key-loss key".to_owned();
-    for (index, option) in
-        ["--old-store", "--abandon-store", "--abandon-store"].into_iter().enumerate()
-    {
-        recorded.assert_failure(&command, &format!("no access to these: {}", stores.urls[index]));
-        command += &format!(" {option} '{}'", urls[index]);
-    }
-    recorded.run_shell(&command);
-    for (logged_url, url) in stores.urls.iter().zip(&urls).skip(1) {
-        let status =
-            recorded.wait_for_status("", &format!("no access to the old store {logged_url}"));
-        assert!(status.contains(&format!("not yet retired: {logged_url}")), "{status}");
-        let series = format!("leafsign_store_unretired{{store=\"{logged_url}\",denied=\"true\"}}");
-        let ledgers = &recorded.fixture.cluster.ledgers;
-        wait_until(&series, || ledgers.iter().find_map(|node| read_metric(node, &series)));
-        recorded.assert_failure(&format!("leafsign cluster retire-store '{logged_url}'"), "403");
-        recorded.run_shell(&format!("leafsign cluster retire-store '{url}'"));
-    }
-    assert!(!recorded.wait_for_status("ready", "").contains("not yet retired"));
-    assert_restore_refused(&recorded, &urls);
+    recorded.run_shell(&format_generation_command(1));
+    recorded.assert_generation_started(1, 1);
+    assert_old_stores_reuse_no_leaf(&mut recorded, &urls);
 }
 
 #[test]
-fn retire_store_accepts_an_empty_store_only_if_it_is_listed() {
+fn old_stores_that_were_empty_during_a_generation_reuse_no_leaf_when_they_return() {
     let [old_directory, new_directory, other_directory] =
         [(); 3].map(|()| tempfile::tempdir().unwrap());
     let mut stores = Stores::start(0);
     stores.urls = list_directory_stores(old_directory.path());
-    let recorded = stores.start_cluster();
+    let mut recorded = stores.start_cluster();
     recorded.copy_all_data("old");
     restore_with_stores(&recorded, &list_directory_stores(new_directory.path()));
     for entry in std::fs::read_dir(old_directory.path()).unwrap().collect::<Vec<_>>() {
@@ -101,32 +85,25 @@ fn retire_store_accepts_an_empty_store_only_if_it_is_listed() {
         std::fs::rename(&path, other_directory.path().join(path.file_name().unwrap())).unwrap();
         std::fs::create_dir_all(path).unwrap();
     }
-    recorded.run_shell(
-        "leafsign recover --restored --stores-lost --no-earlier-restore --yes --accept-key-loss key",
-    );
-    let output = recorded.run_shell(&format!("leafsign cluster retire-store '{}'", stores.urls[0]));
-    assert!(output.contains("is empty"), "{output}");
-    let unlisted_url = stores.server.get_store_url("unlisted");
-    recorded.assert_failure(
-        &format!("leafsign cluster retire-store '{unlisted_url}'"),
-        "holds no record",
-    );
+    recorded.start_generation(1);
+    copy_directory(other_directory.path(), old_directory.path());
+    assert_old_stores_reuse_no_leaf(&mut recorded, &stores.urls);
 }
 
 #[test]
-fn recovery_on_other_stores_detects_write_access_revoked_after_a_dry_run() {
+fn generation_needs_no_write_access_to_the_old_stores() {
     let (stores, directory) = (Stores::start(3), tempfile::tempdir().unwrap());
     let mut recorded = stores.start_cluster();
     recorded.copy_all_data("old");
     recorded.sign_round();
     restore_with_stores(&recorded, &list_directory_stores(directory.path()));
-    let command = "leafsign recover --restored --stores-lost --no-earlier-restore";
+    let command = format_generation_command(1);
     recorded.run_shell(&format!("{command} --dry-run"));
     stores.proxies[0].set_fault(REFUSES_WRITES);
-    recorded.assert_failure(
-        &format!("{command} --yes --accept-key-loss key"),
-        &format!("no access to these: {}", stores.urls[0]),
-    );
+    recorded.run_shell(&command);
+    recorded.assert_generation_started(1, 1);
+    stores.proxies[0].set_fault(StoreFault::None);
+    assert_old_stores_reuse_no_leaf(&mut recorded, &stores.urls);
 }
 
 #[test]
@@ -173,6 +150,8 @@ fn move_does_not_finish_before_the_old_stores_are_retired() {
     assert!((0..3).all(is_filled));
     recorded.assert_nothing_lost();
     assert_restore_refused(&recorded, &stores.urls);
+    recorded.run_shell(&format_generation_command(1));
+    recorded.assert_generation_started(1, 1);
 }
 
 #[test]
@@ -220,6 +199,8 @@ fn move_continues_after_a_crash_of_every_replica_in_each_step() {
     recorded.run_shell(MOVE);
     recorded.assert_resumed(epoch);
     assert_restore_refused(&recorded, &old.urls);
+    recorded.run_shell(&format_generation_command(1));
+    recorded.assert_generation_started(1, 1);
 }
 
 #[test]
@@ -265,7 +246,7 @@ fn refuses_a_move_to_a_second_url_of_a_new_or_current_store() {
 }
 
 #[test]
-fn refill_works_between_a_move_and_its_rolling_restart() {
+fn generation_starts_between_a_move_and_its_rolling_restart() {
     let directory = tempfile::tempdir().unwrap();
     let mut recorded = RecordedCluster::start();
     set_spec_stores(&mut recorded, &list_directory_stores(directory.path()));
@@ -275,17 +256,14 @@ fn refill_works_between_a_move_and_its_rolling_restart() {
     replicas.iter().for_each(|node| node.pause());
     recorded.run_shell(&format!("rm '{}'/*/*", directory.path().display()));
     replicas.iter().for_each(|node| node.resume());
-    // The next round repeats this request, so it spends one leaf whatever its outcome.
-    assert_eq!(recorded.fixture.post_message(0, "key", "round-1-0", b"round-1-0").status, 503);
-    recorded.wait_for_status("", "--stores-lost");
-    recorded.run_shell("leafsign cluster refill-stores --stores-lost");
-    recorded.assert_nothing_lost();
+    assert_eq!(recorded.fixture.post_message(0, "key", "empty", b"empty").status, 503);
+    start_generation_on_spec_stores(&mut recorded);
     assert!(directory.path().join("2/head-2").exists());
 }
 
 #[test]
-fn refill_follows_a_move_that_replaced_a_failed_store() {
-    check_refill_after_moves(
+fn refill_and_generation_follow_a_move_that_replaced_a_failed_store() {
+    check_store_losses_after_moves(
         "mv 2 failed; until [ -f 2 ]; do rm -rf 2 || true; touch 2; done",
         &[[0, 1, 3]],
         "",
@@ -293,17 +271,17 @@ fn refill_follows_a_move_that_replaced_a_failed_store() {
 }
 
 #[test]
-fn refill_follows_a_move_whose_old_store_was_emptied() {
-    check_refill_after_moves("", &[[0, 1, 3]], "rm 2/*");
+fn refill_and_generation_follow_a_move_whose_old_store_was_emptied() {
+    check_store_losses_after_moves("", &[[0, 1, 3]], "rm 2/*");
 }
 
 #[test]
-fn refill_follows_two_moves() {
-    check_refill_after_moves("", &[[3, 4, 5], [6, 7, 8]], "");
+fn refill_and_generation_follow_two_moves() {
+    check_store_losses_after_moves("", &[[3, 4, 5], [6, 7, 8]], "");
 }
 
 #[test]
-fn refill_follows_an_unfinished_move() {
+fn generation_follows_an_unfinished_move() {
     let directory = tempfile::tempdir().unwrap();
     let parent = directory.path().display();
     let mut recorded = RecordedCluster::start_with_directories(directory.path());
@@ -325,14 +303,16 @@ fn refill_follows_an_unfinished_move() {
     recorded.run_shell(&format!("cd '{parent}'; rm 0/* 1/* 2/*"));
     cluster.ledgers[..2].iter().for_each(|node| node.resume());
     cluster.get_ledger(2).start();
-    let output = recorded.run_shell("leafsign cluster refill-stores --stores-lost");
-    assert!(cluster.reservation_stores.iter().all(|url| output.contains(url)), "{output}");
-    recorded.assert_nothing_lost();
+    start_generation_on_spec_stores(&mut recorded);
 }
 
 /// Moves to each of `destinations` between the two scripts, which run in the stores' parent directory.
-/// Then empties two current stores, and refills them at once, without a restart.
-fn check_refill_after_moves(first_script: &str, destinations: &[[usize; 3]], last_script: &str) {
+/// Then refills one emptied store at once, without a restart, and starts a generation without two.
+fn check_store_losses_after_moves(
+    first_script: &str,
+    destinations: &[[usize; 3]],
+    last_script: &str,
+) {
     let directory = tempfile::tempdir().unwrap();
     let parent = directory.path().display();
     let mut recorded = RecordedCluster::start_with_directories(directory.path());
@@ -343,14 +323,31 @@ fn check_refill_after_moves(first_script: &str, destinations: &[[usize; 3]], las
     }
     let (cluster, [first, second, _]) = (&recorded.fixture.cluster, destinations.last().unwrap());
     cluster.ledgers.iter().for_each(|node| node.pause());
-    recorded.run_shell(&format!("cd '{parent}'\nrm {first}/* {second}/*\n{last_script}"));
+    recorded.run_shell(&format!("cd '{parent}'\nrm {first}/*\n{last_script}"));
     cluster.ledgers.iter().for_each(|node| node.resume());
     // `--timeout` is below the 20 s after which a replica gives up an operator's proposal.
-    let output = recorded.run_shell("leafsign cluster refill-stores --stores-lost --timeout 19");
+    let output = recorded.run_shell("leafsign cluster refill-stores --timeout 19");
     assert!(cluster.reservation_stores.iter().all(|url| output.contains(url)), "{output}");
     let status = recorded.run_shell("leafsign cluster status");
     assert!(!status.contains("not voting"), "{status}");
     recorded.assert_nothing_lost();
+
+    let replicas = &recorded.fixture.cluster.ledgers;
+    replicas.iter().for_each(|node| node.pause());
+    recorded.run_shell(&format!("cd '{parent}'\nrm {first}/* {second}/*"));
+    replicas.iter().for_each(|node| node.resume());
+    start_generation_on_spec_stores(&mut recorded);
+}
+
+/// Restarts every node with the stores of spec.toml, and starts generation 1 on them.
+fn start_generation_on_spec_stores(recorded: &mut RecordedCluster) {
+    recorded.wait_for_status("", "--stores-lost");
+    recorded.run_shell(INIT);
+    recorded.restart_all_nodes();
+    recorded.start_generation(1);
+    let status = recorded.wait_for_status("ready", "");
+    let urls = &recorded.fixture.cluster.reservation_stores;
+    assert!(urls.iter().all(|url| status.contains(url)), "{status}");
 }
 
 #[test]
@@ -439,25 +436,33 @@ fn restore_with_stores(recorded: &RecordedCluster, urls: &[String]) {
     recorded.restore_all_nodes("old");
 }
 
-/// Asserts that no command lets the copies `old` sign with the stores `retired_urls`.
+/// Restores the copies `old` on `old_urls`, which a later generation has left, and signs there.
+fn assert_old_stores_reuse_no_leaf(recorded: &mut RecordedCluster, old_urls: &[String]) {
+    restore_with_stores(recorded, old_urls);
+    recorded.run_shell("leafsign recover --restored --stores-intact --yes");
+    recorded.fixture.cluster.wait_until_ready();
+    recorded.assert_retries_match(1);
+    recorded.sign_round();
+    assert_eq!(recorded.get_epoch().get_generation(), 0);
+}
+
+/// Asserts that the copies `old` cannot sign in generation 0 with the stores `retired_urls`.
 #[track_caller]
 fn assert_restore_refused(recorded: &RecordedCluster, retired_urls: &[String]) {
     restore_with_stores(recorded, retired_urls);
     recorded.assert_rolled_back();
-    for command in [
-        "recover --restored --yes",
-        "recover --restored --yes --stores-intact --take-over",
-        "recover --restored --yes --stores-lost --no-earlier-restore",
-        "cluster refill-stores --stores-lost",
-    ] {
+    for command in
+        ["recover --restored --yes", "recover --restored --yes --stores-intact --take-over"]
+    {
         recorded.assert_failure(&format!("leafsign {command}"), "has moved to other stores");
     }
+    recorded.assert_failure("leafsign cluster refill-stores", "the ledger is sealed");
 }
 
 #[test]
 fn status_names_the_restore_of_data_from_before_a_store_replacement() {
     let [old_parent, new_parent] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let recorded = RecordedCluster::start_with_directories(old_parent.path());
+    let mut recorded = RecordedCluster::start_with_directories(old_parent.path());
     let cluster = &recorded.fixture.cluster;
     recorded.run_shell("leafsign cluster backup --output-directory backup");
     cluster.ledgers.iter().for_each(Node::kill);
@@ -467,8 +472,9 @@ fn status_names_the_restore_of_data_from_before_a_store_replacement() {
             .edit_config([("reservation_stores", list_directory_stores(new_parent.path()).into())]);
         ledger.start();
     }
-    recorded.run_shell("leafsign cluster refill-stores --stores-lost");
+    recorded.start_generation(1);
 
+    let cluster = &recorded.fixture.cluster;
     cluster.ledgers.iter().for_each(Node::kill);
     for ledger in &cluster.ledgers {
         ledger.wipe_data();
@@ -481,4 +487,5 @@ fn status_names_the_restore_of_data_from_before_a_store_replacement() {
     let status = recorded.wait_for_status("sealed", "--restored");
     assert!(!status.contains("the configuration of ledger-0 names other stores"), "{status}");
     recorded.run_shell("leafsign recover --restored --yes");
+    recorded.assert_restored(1);
 }

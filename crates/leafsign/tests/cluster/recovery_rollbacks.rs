@@ -1,14 +1,15 @@
 //! Rollbacks, drills and wrong answers of an operator. Every signature of every history goes
 //! through one checker, which fails on a reused leaf.
 
-use std::process::Command;
 use std::time::Duration;
 
-use leafsign_testkit::cluster::{Node, copy_directory, expect_success, wait_until};
+use leafsign_testkit::cluster::{Node, copy_directory, wait_until};
 
 use crate::operations::{fetch_ready_status, read_metric};
 use crate::recovery::{LOST_STORES, SUSPECT_KEY};
-use crate::recovery_fixture::{EMPTY_STORES, RecordedCluster, Runbook};
+use crate::recovery_fixture::{
+    EMPTY_STORES, RecordedCluster, Runbook, format_generation_command, start_with_clock_offset,
+};
 use crate::signing_fixture::{Fixture, create_builder};
 
 const RESTORED: &str = "leafsign recover --restored --yes";
@@ -29,17 +30,17 @@ fn refuses_nothing_lost_after_a_rollback_of_the_last_answered_entry() {
 }
 
 #[test]
-fn repeated_restores_reuse_no_leaf_whatever_the_receipt() {
+fn repeated_restores_of_older_and_newer_data_reuse_no_leaf() {
     let mut recorded = RecordedCluster::start();
     recorded.copy_all_data("old");
     recorded.sign_round();
     recorded.copy_all_data("newer");
     recorded.sign_round();
-    // No node remembers an earlier restore. The second assertion is false, and the last receipt stale.
+    // No node remembers an earlier restore.
     for (label, kept_round_count, options) in [
-        ("old", 1, "--no-earlier-restore --receipt-output receipts/1.json"),
-        ("newer", 2, "--no-earlier-restore --receipt-output receipts/2.json --stopped-at 1"),
-        ("old", 1, "--receipt receipts/1.json --stores-intact"),
+        ("old", 1, "--receipt-output receipts/1.json"),
+        ("newer", 2, "--receipt-output receipts/2.json"),
+        ("old", 1, "--stores-intact"),
     ] {
         recorded.restore_all_nodes(label);
         recorded.assert_rolled_back();
@@ -184,7 +185,7 @@ fn status_and_metrics_name_a_wrong_clock() {
 }
 
 #[test]
-fn restores_without_stores_skip_by_time_and_need_the_latest_receipt() {
+fn restores_without_stores_each_need_a_new_generation() {
     let mut recorded = RecordedCluster::start();
     recorded.copy_all_data("old");
     recorded.sign_round();
@@ -196,7 +197,6 @@ fn restores_without_stores_skip_by_time_and_need_the_latest_receipt() {
         RecordedCluster::restore_nodes(nodes.iter().copied(), label);
         recorded.wait_until_sealed("--stores-lost");
     };
-    let restore = format!("{RESTORED} --stores-lost");
 
     lose_store(&recorded, &Vec::from_iter(recorded.fixture.cluster.list_nodes()), "old");
     for command in
@@ -204,36 +204,25 @@ fn restores_without_stores_skip_by_time_and_need_the_latest_receipt() {
     {
         recorded.assert_failure(command, EMPTY_STORES);
     }
-    recorded.assert_failure(
-        &format!("{restore} --no-earlier-restore --stopped-at 2020-01-01T00:00:00Z"),
-        "--stopped-at",
-    );
-    recorded.run_shell(&format!("{restore} --no-earlier-restore --receipt-output 1.json"));
-    recorded.assert_restored(1);
+    recorded.run_shell(&format!("{} --receipt-output 1.json", format_generation_command(1)));
+    recorded.assert_generation_started(1, 1);
 
-    for (label, kept_round_count, number) in [("newer", 2, 2), ("old", 1, 3)] {
+    for (label, kept_round_count, generation) in [("newer", 2, 2), ("old", 1, 3)] {
         lose_store(&recorded, &Vec::from_iter(recorded.fixture.cluster.list_nodes()), label);
-        let plan_skip = |assertion: &str| {
-            let plan = recorded.run_shell(&format!("{restore} {assertion} --dry-run --json"));
-            serde_json::from_str::<serde_json::Value>(&plan).unwrap()["losses"][0]["skipped"]
-                .as_u64()
-                .unwrap()
-        };
-        // No node remembers the earlier restore, so only the receipt can account for it.
-        let latest = format!("{}.json", number - 1);
-        assert!(plan_skip(&format!("--receipt {latest}")) > plan_skip("--no-earlier-restore"));
-        Runbook::open(LOST_STORES).run_step(&recorded, &format!("LATEST_RECEIPT={latest}"));
-        recorded.assert_restored(kept_round_count);
-        recorded.run_shell(&format!("mv receipt-*.json {number}.json"));
+        Runbook::open(LOST_STORES).run_step(&recorded, &format!("GENERATION={generation}"));
+        recorded.assert_generation_started(generation, kept_round_count);
+        recorded.run_shell("rm receipt-*.json");
     }
 
-    // This time the signers survive, and they remember the latest restore.
+    // This time the signers survive, and only they remember the latest generation.
+    recorded.run_shell("rm 1.json");
     lose_store(&recorded, &Vec::from_iter(&recorded.fixture.cluster.ledgers), "newer");
-    recorded.assert_failure(&format!("{restore} --no-earlier-restore"), "is false");
-    recorded.assert_failure(&format!("{restore} --receipt 2.json"), "after this receipt");
-    recorded.run_shell("sed 's/\"ceiling\": /&1/' 3.json > edited.json");
-    recorded.assert_failure(&format!("{restore} --receipt edited.json"), "checksum");
-    let output = recorded.run_shell(&format!("{restore} --receipt 3.json --replace-admin-tokens"));
+    for generation in 1..=3 {
+        recorded
+            .assert_failure(&format_generation_command(generation), "a node shows generation 3");
+    }
+    let output =
+        recorded.run_shell(&format!("{} --replace-admin-tokens", format_generation_command(4)));
     recorded.assert_failure("leafsign key list", "unknown, expired or revoked");
     recorded
         .run_shell(&format!("LEAFSIGN_TOKEN={} leafsign key list", output.lines().last().unwrap()));
@@ -241,11 +230,60 @@ fn restores_without_stores_skip_by_time_and_need_the_latest_receipt() {
 
 #[test]
 fn freezes_the_keys_that_two_histories_may_have_used() {
-    // An answer is covered for 5.5 s after the heads' marks, plus twice this tolerance.
-    let (builder, margin) = (
-        create_builder().ledger_toml("timing.max_clock_error_ms = 2000"),
-        Duration::from_millis(9500),
+    let mut recorded = seal_after_a_rollback_of_the_store();
+    let cluster = &recorded.fixture.cluster;
+    assert_eq!(
+        read_metric(cluster.get_ledger(0), "leafsign_key_reuse_suspected{key=\"key\"}"),
+        Some(1.0)
     );
+    recorded.assert_failure(RESTORED, "--stores-lost");
+    Runbook::open(SUSPECT_KEY).run_step(&recorded, "GENERATION=1");
+    recorded.wait_for_status("ready", "so it froze them: key.");
+    assert!(recorded.run_shell("leafsign key status key").contains("frozen, SUSPECT"));
+    let idle = recorded.fixture.run_json("key status idle");
+    assert_eq!(idle["reuse_suspected"], false);
+    assert_eq!(idle["skipped"], (1 << 20) / 8 * 7);
+    cluster.wait_until_ready();
+    assert_eq!(
+        recorded.fixture.post_message(0, "key", "frozen", b"frozen").get_error().1,
+        "key_frozen"
+    );
+    let report = recorded.run_shell("leafsign audit verify audit.jsonl");
+    assert!(
+        report.contains("freeze keys [key]") && report.contains("were not checked"),
+        "{report}"
+    );
+
+    recorded.run_shell("leafsign key unfreeze key");
+    recorded.sign_round();
+}
+
+#[test]
+fn data_from_before_a_seal_needs_a_generation_and_suspects_every_key() {
+    let mut recorded = seal_after_a_rollback_of_the_store();
+    // The seal stops the signers before it reaches the record.
+    std::thread::sleep(Duration::from_secs(2));
+    for generation in [1, 2] {
+        recorded.restore_all_nodes("old");
+        if generation == 1 {
+            let command = format!("{RESTORED} --stores-intact");
+            recorded.assert_failure(&command, "the reservation stores were rolled back");
+        }
+        recorded.run_shell(&format_generation_command(generation));
+        recorded.fixture.cluster.wait_until_ready();
+        for name in ["key", "idle"] {
+            let key = recorded.fixture.run_json(&format!("key status {name}"));
+            assert!(key["reuse_suspected"] == true && key["state"] == "frozen", "{key}");
+        }
+        recorded.run_shell("leafsign key unfreeze key");
+        recorded.assert_generation_started(generation, 1);
+    }
+}
+
+/// Returns a cluster with the unused key `idle` and the copies `old`, after two histories have
+/// signed with `key` from those copies on.
+fn seal_after_a_rollback_of_the_store() -> RecordedCluster {
+    let builder = create_builder().ledger_toml("timing.max_clock_error_ms = 2000");
     let mut recorded = RecordedCluster::start_with(builder);
     recorded.run_shell("leafsign key create idle --params h10w4/h10w4 --max-rate 100");
     let cluster = &recorded.fixture.cluster;
@@ -257,7 +295,7 @@ fn freezes_the_keys_that_two_histories_may_have_used() {
         .list_nodes()
         .for_each(|node| copy_directory(&node.data_dir, &node.get_copy_path("old")));
     cluster.list_nodes().for_each(|node| node.resume());
-    std::thread::sleep(margin + Duration::from_secs(1));
+    std::thread::sleep(Duration::from_millis(10_500));
     recorded.sign_round();
 
     // The store goes back too, and the only node that knows of the lost history is cut off.
@@ -273,34 +311,7 @@ fn freezes_the_keys_that_two_histories_may_have_used() {
 
     cluster.get_signer(1).resume();
     recorded.wait_for_status("sealed", "so it froze them: key.");
-    assert_eq!(
-        read_metric(cluster.get_ledger(0), "leafsign_key_reuse_suspected{key=\"key\"}"),
-        Some(1.0)
-    );
-    recorded.assert_failure(RESTORED, "--stores-lost");
-    Runbook::open(SUSPECT_KEY).run_step(&recorded, "");
-    recorded.wait_for_status("ready", "so it froze them: key.");
-    assert!(recorded.run_shell("leafsign key status key").contains("frozen, SUSPECT"));
-    let idle = recorded.fixture.run_json("key status idle");
-    assert_eq!(idle["reuse_suspected"], false);
-    // Its burst, and its max_rate for the lost history and three times the clocks' tolerance.
-    assert!(
-        idle["skipped"].as_u64() >= Some(1024 + margin.as_millis() as u64 / 10 + 100 * (1 + 6)),
-        "{idle}"
-    );
-    cluster.wait_until_ready();
-    assert_eq!(
-        recorded.fixture.post_message(0, "key", "frozen", b"frozen").get_error().1,
-        "key_frozen"
-    );
-    let report = recorded.run_shell("leafsign audit verify audit.jsonl");
-    assert!(
-        report.contains("freeze keys [key]") && report.contains("were not checked"),
-        "{report}"
-    );
-
-    recorded.run_shell("leafsign key unfreeze key");
-    recorded.sign_round();
+    recorded
 }
 
 /// Returns stopped nodes on other ports that hold the backup, with the original's stores.
@@ -320,13 +331,4 @@ fn restore_elsewhere(recorded: &RecordedCluster) -> Fixture {
         backup_path.to_str().unwrap(),
     ]);
     Fixture::new(cluster)
-}
-
-/// Starts `node` with only its wall clock off by `offset`, such as `-45s`.
-fn start_with_clock_offset(node: &Node, offset: &str) {
-    let library =
-        expect_success(Command::new("faketime").args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]));
-    let variables =
-        [("LD_PRELOAD", library.trim()), ("FAKETIME", offset), ("DONT_FAKE_MONOTONIC", "1")];
-    node.spawn(node.create_command().envs(variables));
 }

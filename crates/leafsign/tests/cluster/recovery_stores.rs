@@ -99,7 +99,7 @@ fn stale_store_of_three_hides_no_rollback() {
     recorded.wait_for_status("unavailable", "needs a majority of the reservation stores");
     recorded.assert_failure("leafsign recover --nothing-lost --timeout 0", "waiting for");
     recorded.assert_failure(
-        "leafsign recover --restored --yes --stores-lost --no-earlier-restore --timeout 0",
+        "leafsign recover --restored --yes --stores-lost --generation 1 --timeout 0",
         "no majority of the reservation stores",
     );
     assert_eq!(recorded.fixture.post_message(0, "key", "stale", b"stale").status, 503);
