@@ -2,7 +2,7 @@
 
 use leafsign_ledger::state::BlobKind::{Certificate, Leaves, Summary, Trees};
 use leafsign_protocol::mutants::Mutant;
-use leafsign_testkit::simulator::Property;
+use leafsign_testkit::simulator::{Property, RecordLoss};
 
 use super::*;
 
@@ -205,4 +205,35 @@ fn hashes_the_old_certificates_beside_a_lost_one() {
         assert_eq!(failure_count, 1);
         Ok(())
     });
+}
+
+/// Each round loses some blobs of one kind on every replica, at times with the indexes, and restarts all nodes.
+fn assert_retries_after_random_losses(world: &mut World, seed: u64) -> Outcome {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    archive_trees_early(world, rng.u32(1..=2), CLUSTER_VERSION)?;
+    let requests = sign_with_new_key(world, 6 * TREE_LEN)?;
+    // Two lost blocks can hold both copies of a hash.
+    let mut blob_kinds = [Certificate, Certificate, Summary, Leaves, Trees];
+    rng.shuffle(&mut blob_kinds);
+    for blob_kind in blob_kinds {
+        let max_count = if blob_kind == Trees { 1 } else { rng.usize(1..8) };
+        let (slots, loses_indexes) = (world.list_slots(), rng.u8(..3) == 0);
+        let loss = RecordLoss { slots, blob_kind: Some(blob_kind), max_count, loses_indexes };
+        world.inject_fault(Fault::LoseRecords(loss));
+        kill(world, list_replicas(world), 100);
+        world.run_for(rng.u64(..5000))?;
+    }
+    world.run_for(OBSERVATION_MS)?;
+    world.wait_for_recovery()?;
+    assert_retries(world, &requests)
+}
+
+#[test]
+fn answers_every_retry_after_random_losses_of_blobs() {
+    for seed in 0..8 {
+        let report = run_scenario(seed, create_checkpointing_settings(), |world| {
+            assert_retries_after_random_losses(world, seed)
+        });
+        assert_eq!(report.violation, None, "seed {seed}");
+    }
 }
