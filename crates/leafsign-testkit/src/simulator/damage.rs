@@ -114,8 +114,8 @@ impl World {
         Ok(self.call_replica(slot, OperatorRequest::AcceptLostRecords { ranges })?.is_ok())
     }
 
-    /// Follows the advice for a record that is lost with its index at cluster version 4: moves the directory of each replica
-    /// that reports one aside. It ignores a false report, so that the outage fails the case.
+    /// Follows the advice for a record that is lost with its index at cluster version 4: moves the directory of
+    /// each replica that reports one aside. It ignores a false report, so that the outage fails the case.
     ///
     /// No slot may need that twice. Returns whether it added one to `erased_slots`.
     pub(super) fn remove_unindexed_archives(&mut self, erased_slots: &mut Vec<Slot>) -> bool {
