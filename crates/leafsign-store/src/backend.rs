@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crate::bucket::BucketClient;
 use crate::directory::{LogFile, SwapFile};
 use crate::identity::IdentityCheck;
-use crate::object::{BackendResult, Object, ObjectName, PROBE_NAME, Versioned};
+use crate::object::{BackendResult, Object, ObjectName, PROBE_NAME, Route, Versioned};
 use crate::postgres::DatabaseClient;
 use crate::store_url::Location;
 
@@ -14,15 +14,6 @@ pub(crate) enum Backend {
     Bucket(Arc<BucketClient>),
     Database(Arc<DatabaseClient>),
     Directory(PathBuf),
-}
-
-/// The connection of a read. Only PostgreSQL has one for each object.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub(crate) enum Route {
-    Object(ObjectName),
-    Probe,
-    /// One that is opened for this read, at the addresses that the host name has now.
-    NewConnection,
 }
 
 impl Backend {

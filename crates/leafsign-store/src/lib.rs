@@ -9,6 +9,7 @@ mod connections;
 mod directory;
 mod error;
 mod identity;
+mod libpq_parameters;
 mod object;
 mod postgres;
 mod probe;

@@ -79,6 +79,15 @@ pub(crate) fn generate_id() -> String {
     derive_version(&format!("{:?}", SystemTime::now()), &bytes)
 }
 
+/// The connection of a read. Only PostgreSQL has one for each object.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum Route {
+    Object(ObjectName),
+    Probe,
+    /// One that is opened for this read, at the addresses that the host name has now.
+    NewConnection,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -10,10 +10,10 @@ use futures_util::FutureExt;
 use futures_util::future::{self, BoxFuture};
 use parking_lot::Mutex;
 
-use crate::backend::{Backend, Route};
+use crate::backend::Backend;
 use crate::error::{StoreError, describe_error};
 use crate::identity::{IdentityCheck, ObjectOwner, UNAUTHENTIC_RECORD};
-use crate::object::{BackendResult, Object, ObjectName, Versioned, WriteOutcome};
+use crate::object::{BackendResult, Object, ObjectName, Route, Versioned, WriteOutcome};
 use crate::probe;
 use crate::store_url::StoreUrl;
 

@@ -19,11 +19,10 @@ use tokio::sync::OnceCell;
 
 pub use self::client::open_bucket;
 use self::http::{Connections, NewConnection};
-use crate::backend::Route;
 use crate::error::find_response;
 use crate::identity::{IdentityCheck, ObjectOwner};
 use crate::object::{
-    BackendResult, Object, ObjectName, PROBE_NAME, Versioned, WriteOutcome, generate_id,
+    BackendResult, Object, ObjectName, PROBE_NAME, Route, Versioned, WriteOutcome, generate_id,
 };
 use crate::store_url::{Bucket, Provider};
 

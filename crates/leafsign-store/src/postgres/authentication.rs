@@ -11,38 +11,13 @@ use futures_util::future::{MapOk, TryFutureExt};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_postgres::tls::{ChannelBinding, TlsConnect, TlsStream};
 
-/// Each method's name, and its code in the server's request. The driver's only SASL mechanism is SCRAM.
-const METHODS: [(&str, Option<u32>); 7] = [
-    ("none", Some(0)),
-    ("password", Some(3)),
-    ("md5", Some(5)),
-    ("scram-sha-256", Some(10)),
-    ("gss", None),
-    ("sspi", None),
-    ("oauth", None),
-];
+use crate::libpq_parameters::METHODS;
+
 /// A message's type, its length, and the code of a request for authentication.
 const HEADER_BYTES: usize = 9;
 
 /// The codes of the allowed methods. `None` allows all.
 pub(super) type AllowedMethods = Option<Vec<u32>>;
-
-/// Parses a list such as `md5,scram-sha-256` or `!password,!none`.
-pub(super) fn parse_methods(text: &str) -> Result<Vec<u32>, String> {
-    let is_negated = text.starts_with('!');
-    let parse_name = |item| match is_negated {
-        true => str::strip_prefix(item, '!'),
-        false => Some(item),
-    };
-    let is_known = |name: &&str| METHODS.iter().any(|(known_name, _)| known_name == name);
-    let names: Option<Vec<_>> = text.split(',').map(|it| parse_name(it).filter(is_known)).collect();
-    let names = names.ok_or(
-        "the parameter \"require_auth\" is not a list of none, password, md5 and scram-sha-256, \
-         with `!` before each or before none",
-    )?;
-    let methods = METHODS.iter().filter(|(name, _)| names.contains(name) != is_negated);
-    Ok(methods.filter_map(|(_, code)| *code).collect())
-}
 
 /// A stream, or a TLS connector whose stream gets the filter.
 pub(super) struct MethodFilter<T> {
@@ -133,6 +108,7 @@ impl<T: AsyncWrite + Unpin> AsyncWrite for MethodFilter<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::libpq_parameters::parse_methods;
 
     #[test]
     fn checks_a_request_that_arrives_byte_by_byte() {

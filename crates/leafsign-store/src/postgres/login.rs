@@ -11,13 +11,14 @@ use tokio_postgres::config::{ChannelBinding, SslMode, SslNegotiation};
 use tokio_postgres::tls::MakeTlsConnect;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use super::authentication::{AllowedMethods, MethodFilter, parse_methods};
+use super::authentication::{AllowedMethods, MethodFilter};
 use super::password_file::find_password;
 use super::settings::Settings;
 use super::socket::{Address, Socket, find_tcp_host, get_port, list_addresses, open_socket};
 use super::tls::TlsConfig;
 use crate::connections::REQUEST_TIMEOUT;
 use crate::error::describe_error;
+use crate::libpq_parameters::parse_methods;
 use crate::object::BackendResult;
 use crate::store_url::{Database, is_socket_directory};
 

@@ -20,12 +20,12 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::connection::Connection;
-pub(crate) use self::settings::check_parameter;
-use crate::backend::Route;
 use crate::connections::{PoolSlot, REQUEST_TIMEOUT};
 use crate::error::describe_error;
 use crate::identity::IdentityCheck;
-use crate::object::{BackendResult, Object, ObjectName, PROBE_NAME, Versioned, WriteOutcome};
+use crate::object::{
+    BackendResult, Object, ObjectName, PROBE_NAME, Route, Versioned, WriteOutcome,
+};
 use crate::store_url::Database;
 
 /// The result of an attempt to connect, once it has ended.

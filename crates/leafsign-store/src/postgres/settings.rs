@@ -1,82 +1,12 @@
-//! libpq's parameters, and their values from the URL, a service file and the environment.
+//! The values of libpq's parameters, from the URL, a service file and the environment.
 
 use std::env;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
+use crate::libpq_parameters::{PARAMETERS, check_parameter};
 use crate::store_url::{Database, Parameters};
 
-/// The values of a parameter that this client supports.
-#[derive(Clone, Copy)]
-enum Values {
-    Any,
-    Integer,
-    OneOf(&'static [&'static str]),
-}
-
-use Values::{Any, Integer, OneOf};
-
-const TLS_VERSIONS: Values = OneOf(&["TLSv1", "TLSv1.1", "TLSv1.2", "TLSv1.3"]);
-
-/// Each parameter's name, its environment variable, and its values.
-const PARAMETERS: [(&str, &str, Values); 47] = [
-    ("host", "PGHOST", Any),
-    ("hostaddr", "PGHOSTADDR", Any),
-    ("port", "PGPORT", Integer),
-    ("dbname", "PGDATABASE", Any),
-    ("user", "PGUSER", Any),
-    ("password", "PGPASSWORD", Any),
-    ("passfile", "PGPASSFILE", Any),
-    ("service", "PGSERVICE", Any),
-    ("options", "PGOPTIONS", Any),
-    ("application_name", "PGAPPNAME", Any),
-    ("fallback_application_name", "", Any),
-    ("connect_timeout", "PGCONNECT_TIMEOUT", Integer),
-    ("keepalives", "", Integer),
-    ("keepalives_idle", "", Integer),
-    ("keepalives_interval", "", Integer),
-    ("keepalives_count", "", Integer),
-    ("tcp_user_timeout", "", Integer),
-    ("requirepeer", "PGREQUIREPEER", Any),
-    ("require_auth", "PGREQUIREAUTH", Any),
-    ("channel_binding", "PGCHANNELBINDING", OneOf(&["disable", "prefer", "require"])),
-    (
-        "sslmode",
-        "PGSSLMODE",
-        OneOf(&["disable", "allow", "prefer", "require", "verify-ca", "verify-full"]),
-    ),
-    ("sslnegotiation", "PGSSLNEGOTIATION", OneOf(&["postgres", "direct"])),
-    ("sslrootcert", "PGSSLROOTCERT", Any),
-    ("sslcrl", "PGSSLCRL", Any),
-    ("sslcrldir", "PGSSLCRLDIR", Any),
-    ("sslcert", "PGSSLCERT", Any),
-    ("sslkey", "PGSSLKEY", Any),
-    ("sslcertmode", "PGSSLCERTMODE", OneOf(&["disable", "allow", "require"])),
-    ("sslsni", "PGSSLSNI", Integer),
-    ("ssl_min_protocol_version", "PGSSLMINPROTOCOLVERSION", TLS_VERSIONS),
-    ("ssl_max_protocol_version", "PGSSLMAXPROTOCOLVERSION", OneOf(&["TLSv1.2", "TLSv1.3"])),
-    // The others have no effect with these values. A standby is refused in any case.
-    (
-        "target_session_attrs",
-        "PGTARGETSESSIONATTRS",
-        OneOf(&["any", "read-write", "primary", "prefer-standby"]),
-    ),
-    ("gssencmode", "PGGSSENCMODE", OneOf(&["disable", "prefer"])),
-    ("replication", "", OneOf(&["0", "off", "false", "no"])),
-    ("min_protocol_version", "", OneOf(&["3.0"])),
-    ("max_protocol_version", "", OneOf(&["3.0", "3.2", "latest"])),
-    ("load_balance_hosts", "", OneOf(&["disable", "random"])),
-    ("client_encoding", "", Any),
-    ("sslcompression", "", Any),
-    ("sslkeylogfile", "", Any),
-    ("sslpassword", "", Any),
-    ("krbsrvname", "", Any),
-    ("gsslib", "", Any),
-    ("gssdelegation", "", Any),
-    ("oauth_issuer", "", Any),
-    ("oauth_client_id", "", Any),
-    ("oauth_scope", "", Any),
-];
 /// Where Debian's and Red Hat's builds of libpq look for `pg_service.conf`.
 const SYSTEM_DIRECTORIES: [&str; 2] = ["/etc/postgresql-common", "/etc/sysconfig/pgsql"];
 
@@ -124,34 +54,6 @@ impl Settings {
         }
         Ok(())
     }
-}
-
-/// The error does not quote `value`, which may be a misplaced secret.
-pub(crate) fn check_parameter(name: &str, value: &str) -> Result<(), String> {
-    let Some((_, _, values)) = PARAMETERS.iter().find(|(known_name, ..)| *known_name == name)
-    else {
-        return Err(format!("the parameter {name:?} is not one of libpq's"));
-    };
-    let number = value.trim().parse::<i32>();
-    let problem = match (name, values) {
-        _ if value.is_empty() => return Ok(()),
-        ("host" | "hostaddr" | "port", _) if value.contains(',') => {
-            "names several hosts; a store is one server, and a failover would roll it back".into()
-        }
-        ("port", _) if !matches!(number, Ok(1..=65_535)) => "is not a number in its range".into(),
-        (_, Integer) if number.is_err() => "is not a number in its range".into(),
-        (_, OneOf(values)) if !values.iter().any(|known| is_same_value(known, value)) => {
-            format!("is not one of {}", values.join(", "))
-        }
-        ("require_auth", _) => return super::authentication::parse_methods(value).map(drop),
-        _ => return Ok(()),
-    };
-    Err(format!("the parameter {name:?} {problem}"))
-}
-
-/// Only the names of TLS versions are case-insensitive.
-fn is_same_value(known: &str, value: &str) -> bool {
-    known == value || (known.starts_with("TLS") && known.eq_ignore_ascii_case(value))
 }
 
 /// Returns the parameters of `service`, from the user's service file or else the system's.

@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use percent_encoding::percent_decode_str;
 
 use super::parameters::Parameters;
-use crate::postgres::check_parameter;
+use crate::libpq_parameters::check_parameter;
 
 pub(crate) const DEFAULT_PORT: u16 = 5432;
 const FORM: &str = "write postgres://USER@HOST:PORT/DATABASE";
