@@ -32,6 +32,9 @@ fn backup_restores_before_and_after_the_upgrade(release: &str) {
         fixture.check_tokens_and_retries(&fixture.read_manifest("backup"));
         fixture.check_audit_chain();
         let leaves = fixture.check_new_leaves(&["two-level", "one-level", "wide"]);
+        for request in &fixture.manifest.requests {
+            assert!(leaves.get(&request.key).is_none_or(|leaf| *leaf > request.leaf_index));
+        }
         for (key, earlier_leaf) in earlier_leaves.replace(leaves.clone()).into_iter().flatten() {
             assert!(leaves[&key] > earlier_leaf, "{key}");
         }

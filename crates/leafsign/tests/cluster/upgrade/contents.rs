@@ -60,8 +60,10 @@ fn keeps_annotations_and_a_login_s_claims_in_the_audit_log() {
 /// Release 0.3.0 saved a signer's mark without the cluster's identity.
 #[test]
 fn names_the_signer_that_has_the_mark_of_another_cluster() {
-    let fixture = Fixture::extract("0.3.0", "killed");
-    let younger = Fixture::extract("0.4.0", "version-3");
+    let mut fixtures = [Fixture::extract("0.3.0", "killed"), Fixture::extract("0.4.0", "version-3")];
+    // A mark from before the cluster's bootstrap is ignored.
+    fixtures.sort_by_key(|fixture| fixture.manifest.keys[0]["created_at_ms"].as_u64());
+    let [fixture, younger] = fixtures;
     let path = "cluster/data/signer-0/signer.state";
     std::fs::copy(younger.get_path().join(path), fixture.get_path().join(path)).unwrap();
     let dev = fixture.start_dev("--nothing-lost", "sealed");
@@ -85,6 +87,10 @@ fn old_output_directory_revokes_a_later_operator_and_its_admin_token() {
     };
     assert!(is_accepted("key list") && is_accepted("cluster status"));
 
+    // The ledgers had other ports when the fixture was written.
+    fixture.run_shell(
+        r#"sed -i "s/^ledgers.*/$(grep ^ledgers cluster/operator.toml)/" old/operator.toml old/authority/issued.toml"#,
+    );
     fixture.run(
         "cluster replace cluster/spec.toml --node operator --operator-config old/operator.toml",
     );

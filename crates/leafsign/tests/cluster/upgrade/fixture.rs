@@ -195,7 +195,7 @@ impl Fixture {
         assert!(request_count > 0, "no request was retried");
     }
 
-    /// Signs a new message with each key, and returns its leaf.
+    /// Signs a new message with each key, and returns its leaf. That can be a returned one below spent ones.
     pub fn check_new_leaves(&self, keys: &[&str]) -> BTreeMap<String, u64> {
         let (runtime, client) =
             (tokio::runtime::Runtime::new().unwrap(), self.create_client("build"));
@@ -204,12 +204,17 @@ impl Fixture {
                 runtime.block_on(client.sign(key, None, b"new".to_vec())).unwrap().leaf_index;
             let mut earlier = self.manifest.requests.iter().filter(|request| request.key == *key);
             assert!(
-                earlier.all(|request| request.leaf_index < leaf),
+                earlier.all(|request| request.leaf_index != leaf),
                 "{key} signed with leaf {leaf}"
             );
             (key.to_string(), leaf)
         };
-        keys.iter().map(sign).collect()
+        let leaves = keys.iter().map(sign).collect();
+        // This also finds a reused leaf of a request that was never answered.
+        self.run("audit export --output leaves.jsonl");
+        self.run("audit verify leaves.jsonl");
+        std::fs::remove_file(self.get_path().join("leaves.jsonl")).unwrap();
+        leaves
     }
 
     /// Checks that an export verifies, and continues the one of the earlier release.
