@@ -20,7 +20,7 @@ A replica at version 4 compares the digest of its checkpoint with that of 0.4.0,
 |---|---|
 | A third struct after `Extension` and `Extension4` | It groups fields by release, and has no room for a field per key or per tree. Not built. |
 | Fields that serde skips below a version, which a thread-local names | The least code, but every encoder would depend on hidden state, also those of archive records. Not built. |
-| Frozen layouts with conversions, in `migration/layouts.rs` (chosen) | 378 lines. A new field fails to compile until the conversion gives it an initial value. The golden logs of versions 2 to 4 passed unchanged. |
+| Frozen layouts with conversions, in `state/layouts.rs` (chosen) | 378 lines. A new field fails to compile until the conversion gives it an initial value. The golden logs of versions 2 to 4 passed unchanged. |
 
 The layouts copy the keys for each encoding, which only a cluster at version 4 pays. That cost was not measured.
 

@@ -8,7 +8,7 @@
 //! | [`reservations`] | the heads and the record in the stores | none |
 //! | [`consensus`] | Raft | none |
 //! | [`state`] | checks and records decisions: keys, leases, sessions, teams, bindings | the archive |
-//! | `migration` | replays and converts the data of release 0.1.0 | the archive |
+//! | `migration` | converts, fences and voids what earlier releases wrote | the archive |
 //! | `vault` | every use of a master seed | none |
 //! | [`disk`], [`backup`], [`transfer`] | data directories and backups | [`storage::FileSystem`] |
 //! | [`work`] | the log writer, the applier and the jobs | [`storage::FileSystem`] |

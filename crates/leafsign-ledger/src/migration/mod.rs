@@ -1,4 +1,7 @@
-//! Everything that reads, replays or fences what earlier releases wrote.
+//! Converts, fences and voids what earlier releases wrote.
+//!
+//! The encodings that cluster version 4 still writes are beside their types, in `state/layouts.rs` and
+//! `reservations/record/old_formats.rs`.
 //!
 //! This file reads the checkpoints and logs of format version 1 (release 0.1.0). Such a log is replayed to
 //! its end, uncommitted entries too, into a *provisional* state. The cold start that finishes the
@@ -7,12 +10,9 @@
 mod convert;
 pub mod fence;
 pub mod former_stores;
-pub mod layouts;
-pub mod record_formats;
 #[cfg(test)]
 mod tests;
 mod version_1;
-pub mod version_4_recovery;
 pub mod void;
 
 use std::collections::{BTreeSet, VecDeque};

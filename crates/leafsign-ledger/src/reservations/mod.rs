@@ -21,12 +21,14 @@ mod head_proxy;
 mod head_redirect;
 mod head_transfer;
 mod head_writer;
+mod lineage;
 mod objects;
 mod placement;
 mod record;
 mod record_set;
 mod record_write;
 mod seal;
+mod seal_write;
 mod store_id;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -40,6 +42,7 @@ pub use self::head_proxy::HeadProxy;
 pub use self::head_redirect::HeadRedirect;
 pub use self::head_transfer::{HeadLocation, HeadSearch, LocationState, advance_transfer};
 pub use self::head_writer::{HeadEvent, HeadState, HeadUpdate, HeadWriter, StoredHead};
+pub use self::lineage::{Format2Fields, Lineage, RecordedSeals, SkippedRange};
 pub use self::objects::{
     Content, Object, ObjectAddress, Objects, StoreOperation, StoreRequest, StoreResponse,
     StoreResult,
@@ -52,5 +55,6 @@ pub use self::record::{
 };
 pub use self::record_set::{RecordSet, RecordState};
 pub use self::record_write::{CreationRule, RecordWrite};
-pub use self::seal::{Seal, SealWrite};
+pub use self::seal::Seal;
+pub use self::seal_write::SealWrite;
 pub use self::store_id::{compute_store_id, compute_store_ids};

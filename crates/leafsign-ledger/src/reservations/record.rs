@@ -3,6 +3,8 @@
 //! Each part ends with an HMAC of everything before, so release 0.2.0, which reads the header alone,
 //! names the version that it does not support.
 
+mod old_formats;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -16,8 +18,7 @@ use super::ceiling_id::{CeilingId, SeedId};
 use super::envelope::{
     FormatError, TAG_BYTES, append_tag, split_version, start_object, verify_tag,
 };
-use crate::migration::record_formats;
-use crate::migration::version_4_recovery::Format2Fields;
+use super::lineage::Format2Fields;
 
 const HEADER_BYTES: usize = 640;
 
@@ -242,8 +243,8 @@ impl Record {
         bytes.resize(HEADER_BYTES - TAG_BYTES, 0);
         append_tag(&mut bytes, key);
         bytes.extend_from_slice(&match &self.format {
-            RecordFormat::V1 => record_formats::encode_format_1(self),
-            RecordFormat::V2(fields) => record_formats::encode_format_2(self, fields),
+            RecordFormat::V1 => old_formats::encode_format_1(self),
+            RecordFormat::V2(fields) => old_formats::encode_format_2(self, fields),
             RecordFormat::V3 => {
                 let Self { keys, set_number, successor_urls, resumed_epoch, head_urls, .. } = self;
                 encode(&(
@@ -265,8 +266,8 @@ impl Record {
             .split_at_checked(HEADER_BYTES)
             .ok_or(FormatError::Unauthentic)?;
         match split_version(header)? {
-            (1, fields) => Ok(record_formats::decode_format_1(decode(fields)?, body)?),
-            (2, fields) => Ok(record_formats::decode_format_2(decode(fields)?, body)?),
+            (1, fields) => Ok(old_formats::decode_format_1(decode(fields)?, body)?),
+            (2, fields) => Ok(old_formats::decode_format_2(decode(fields)?, body)?),
             (3, fields) => {
                 let (
                     keys,

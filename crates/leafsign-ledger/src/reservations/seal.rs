@@ -1,13 +1,7 @@
-//! The evidence that seals a ledger, and the write that keeps it beyond the loss of every disk (R1).
-
-use std::time::Duration;
+//! The evidence that seals a ledger (R1).
 
 use leafsign_protocol::{Ballot, Epoch, Mark};
 use serde::{Deserialize, Serialize};
-
-use super::objects::{Content, Objects};
-use super::record::Record;
-use super::record_set::RecordSet;
 
 /// Evidence of a history that this one does not continue.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
@@ -18,38 +12,4 @@ pub enum Seal {
     HigherOwner(Epoch),
     /// A store names this later leader, although a quorum still follows the earlier one.
     HigherBallot(Ballot),
-}
-
-/// Adds a lost mark to the records. Nothing else changes, so it is valid in every step of a move.
-#[derive(Clone, Debug)]
-pub struct SealWrite {
-    pub lost_mark: Mark,
-    pub origin: Option<Epoch>,
-    /// The sealed epoch. A record with a later owner is not written.
-    pub epoch: Epoch,
-}
-
-impl SealWrite {
-    /// Starts the writes that the latest observations allow, and returns whether a majority holds the mark.
-    pub fn advance_write(&self, now: Duration, set: &RecordSet, objects: &mut Objects) -> bool {
-        let mut holding_count = 0;
-        for (store_id, address) in set.list_stores() {
-            let object = objects.refresh_object(now, address, 0, Duration::MAX);
-            let Some(Content::Record(stored)) = object.get_content() else { continue };
-            let is_own = Some(stored.origin) == self.origin && stored.store_id == store_id;
-            if !is_own || stored.owner > self.epoch {
-                continue;
-            }
-            let mut record = Record::clone(stored);
-            record.add_lost_mark(self.epoch, self.lost_mark);
-            if record != **stored {
-                if object.can_write(now) {
-                    objects.write_record(now, address, record);
-                }
-            } else if record.find_lost_mark(None).is_some() {
-                holding_count += 1;
-            }
-        }
-        set.is_majority(holding_count)
-    }
 }

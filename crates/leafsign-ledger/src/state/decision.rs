@@ -18,9 +18,10 @@ use serde::{Deserialize, Serialize};
 
 use super::sectors::SectorState;
 use super::slice::TreeSlice;
+use super::version_4_recovery::{EpochRecord, Receipt};
 use crate::ReplicaError;
-use crate::migration::version_4_recovery::{EpochRecord, Receipt, RecordedSeals, SkippedRange};
 pub use crate::reservations::Seal;
+use crate::reservations::{RecordedSeals, SkippedRange};
 use crate::reservations::{RecordedSectors, StorePlacement};
 
 /// The payload of an entry: the leader's clocks, and what it decided since its previous entry.

@@ -18,6 +18,7 @@ mod epoch;
 mod hashed_map;
 mod history;
 mod key;
+mod layouts;
 mod leaves;
 pub mod limits;
 mod lookups;
@@ -36,6 +37,7 @@ mod teams;
 pub mod tests;
 mod tokens;
 mod tree_blocks;
+pub mod version_4_recovery;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -65,6 +67,7 @@ pub use self::effects::{Effects, Reply, SignedItem};
 pub use self::hashed_map::HashedMap;
 pub use self::history::History;
 pub use self::key::{Key, KeyIdentity, Tree};
+use self::layouts::LAST_LAYOUT_VERSION;
 pub use self::leaves::Leaves;
 pub use self::lookups::{AcceptedLosses, Lookup};
 pub use self::operations::Operations;
@@ -81,10 +84,9 @@ pub use self::slice::{SliceLayout, TreeSlice};
 pub use self::teams::{ADMIN_TEAM_ID, Team, Teams};
 pub use self::tokens::{Token, Tokens};
 pub use self::tree_blocks::{TreeBlock, TreeBlocks, TreeLocation};
+use self::version_4_recovery::{Receipt, Version4Recovery};
 use crate::ReplicaError;
 use crate::consensus::{Log, Members};
-use crate::migration::layouts::{self, LAST_LAYOUT_VERSION};
-use crate::migration::version_4_recovery::{Receipt, Version4Recovery};
 pub use crate::reservations::CeilingId;
 use crate::reservations::{RecordedKey, RecordedSectors, StoreCommandState, StorePlacement};
 
@@ -100,7 +102,7 @@ pub const PROVISIONAL_VERSION: u32 = 1;
 /// By name.
 pub type LoginRules = RedBlackTreeMapSync<String, LoginRule>;
 
-/// Its derived encoding is that of [`CLUSTER_VERSION`]. `migration/layouts.rs` has the earlier ones, so
+/// Its derived encoding is that of [`CLUSTER_VERSION`]. `layouts.rs` has the earlier ones, so
 /// a field that they lack must keep its initial value until [`Header::has_version_5`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LedgerState {

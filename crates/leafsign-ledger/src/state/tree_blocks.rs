@@ -1,6 +1,10 @@
 //! Moves a key's old trees from the state to the archive, so that the state does not grow with the
 //! count of signatures. Only retries and leaves that a lease has returned still need such a tree.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
+use leafsign_protocol::{Appended, DecodeError, decode, encode};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +14,6 @@ use super::check::{ApplyError, CheckFailure, ensure};
 use super::decision::KeyIndex;
 use super::key::{Key, Tree};
 use super::records::{BlobKind, Records};
-use crate::migration::layouts::{decode_tree_block, encode_tree_block};
 use crate::storage::{ArchiveReader, MAX_BLOB_LEN, StorageError};
 
 /// The most encoded bytes of a certificate's hash, or of a tree with one slice, and so per slice.
@@ -147,4 +150,45 @@ impl LedgerState {
         self.tree_blocks.0.insert_mut((key_index, last_index), offset);
         Ok(())
     }
+}
+
+/// A tree as a block of the archive, or a state below cluster version 5, stores it. It never changes.
+#[derive(Serialize, Deserialize)]
+pub(super) struct TreeLayout {
+    slice_offsets: Arc<[u64]>,
+    built_index: u64,
+    certificate_offset: Option<u64>,
+}
+
+impl From<&Tree> for TreeLayout {
+    fn from(tree: &Tree) -> Self {
+        Self {
+            slice_offsets: tree.slice_offsets.clone(),
+            built_index: tree.built_index,
+            certificate_offset: tree.certificate_offset,
+        }
+    }
+}
+
+impl From<TreeLayout> for Tree {
+    fn from(layout: TreeLayout) -> Self {
+        Self {
+            slice_offsets: layout.slice_offsets,
+            built_index: layout.built_index,
+            certificate_offset: layout.certificate_offset,
+        }
+    }
+}
+
+/// Encodes an archive record of kind [`BlobKind::Trees`]. `hashes` follow the trees, and
+/// are empty before cluster version 5.
+fn encode_tree_block(trees: &[(u32, Tree)], hashes: &TreeHashes) -> Bytes {
+    let trees = Vec::from_iter(trees.iter().map(|(index, tree)| (*index, TreeLayout::from(tree))));
+    if hashes.is_empty() { encode(&trees) } else { encode(&(trees, hashes)) }
+}
+
+/// Reverses [`encode_tree_block`].
+fn decode_tree_block(bytes: &[u8]) -> Result<(Vec<(u32, Tree)>, TreeHashes), DecodeError> {
+    let (trees, Appended(hashes)): (Vec<(u32, TreeLayout)>, _) = decode(bytes)?;
+    Ok((trees.into_iter().map(|(index, tree)| (index, tree.into())).collect(), hashes))
 }

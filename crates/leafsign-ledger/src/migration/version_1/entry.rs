@@ -13,8 +13,8 @@ use leafsign_protocol::{
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
 
-use crate::migration::version_4_recovery::Receipt;
 use crate::state::TreeSlice;
+use crate::state::version_4_recovery::Receipt;
 
 pub struct Entry {
     pub position: LogPosition,

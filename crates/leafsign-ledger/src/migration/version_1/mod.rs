@@ -26,7 +26,7 @@ use self::entry::{Command, EpochCause, EpochStart, Members, SignerCommand, Tick}
 pub use self::key::Key;
 use self::sessions::Sessions;
 use crate::ReplicaError;
-use crate::migration::version_4_recovery::Receipt;
+use crate::state::version_4_recovery::Receipt;
 use crate::state::{BlobKind, MICROS_PER_SECOND};
 use crate::storage::{Archive, StorageError};
 

@@ -232,8 +232,7 @@ fn refills_only_after_new_observations_of_all_other_stores() {
 #[test]
 fn never_lowers_a_format_and_keeps_the_fields_of_format_2() {
     let known_urls = vec!["s3://former".into()];
-    let fields =
-        crate::migration::version_4_recovery::Format2Fields { known_urls, ..Default::default() };
+    let fields = Format2Fields { known_urls, ..Default::default() };
     let formats = [RecordFormat::V1, RecordFormat::V2(fields.into()), RecordFormat::V3];
     let create_value = |format, ceiling| Record { format, set_number: 0, ..create_record(ceiling) };
     let mut fixture = Fixture::new(formats.clone().map(|format| Some(create_value(format, 10))));

@@ -60,7 +60,8 @@ fn keeps_annotations_and_a_login_s_claims_in_the_audit_log() {
 /// Release 0.3.0 saved a signer's mark without the cluster's identity.
 #[test]
 fn names_the_signer_that_has_the_mark_of_another_cluster() {
-    let mut fixtures = [Fixture::extract("0.3.0", "killed"), Fixture::extract("0.4.0", "version-3")];
+    let mut fixtures =
+        [Fixture::extract("0.3.0", "killed"), Fixture::extract("0.4.0", "version-3")];
     // A mark from before the cluster's bootstrap is ignored.
     fixtures.sort_by_key(|fixture| fixture.manifest.keys[0]["created_at_ms"].as_u64());
     let [fixture, younger] = fixtures;

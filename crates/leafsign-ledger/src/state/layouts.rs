@@ -15,17 +15,18 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use leafsign_protocol::admin::GrantQuota;
 use leafsign_protocol::audit::AuditHead;
-use leafsign_protocol::{Appended, DecodeError, Epoch, KeyId, LogPosition, TeamId, decode, encode};
+use leafsign_protocol::{DecodeError, Epoch, KeyId, LogPosition, TeamId, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::version_4_recovery::{Lineage, Receipt, RecordedSeals, Timeline, Version4Recovery};
+use super::tree_blocks::TreeLayout;
+use super::version_4_recovery::{Receipt, Timeline, Version4Recovery};
 use crate::consensus::Members;
-use crate::reservations::{StoreCommandState, StorePlacement};
+use crate::reservations::{Lineage, RecordedSeals, StoreCommandState, StorePlacement};
 use crate::state::{
     AcceptedMark, CeilingId, HashedMap, Header, History, Key, KeyIdentity, KeyIndex, KeyPolicy,
     Leaves, LedgerClock, LedgerState, LoggedRevocations, LoginRules, Operations, RangeQueue,
     RangeSet, RecoveryState, Seal, SectorState, Sessions, StoreState, TeamRates, Teams,
-    TokenBucket, Tokens, Tree, TreeBlocks, TreeHashes,
+    TokenBucket, Tokens, TreeBlocks,
 };
 
 /// The highest cluster version whose state has one of these layouts.
@@ -124,13 +125,6 @@ struct LeavesLayout {
     pacing: TokenBucket,
     returned: RangeQueue,
     leases: HashedMap<u64, RangeQueue>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct TreeLayout {
-    slice_offsets: Arc<[u64]>,
-    built_index: u64,
-    certificate_offset: Option<u64>,
 }
 
 /// Encodes a state whose cluster version is at most [`LAST_LAYOUT_VERSION`].
@@ -236,19 +230,6 @@ pub fn decode_state(bytes: &[u8], version: u32) -> Result<LedgerState, DecodeErr
         absent_ceilings: version_2.absent_ceilings,
         unconfirmed_leaves: version_2.unconfirmed_leaves,
     })
-}
-
-/// Encodes an archive record of kind [`crate::state::BlobKind::Trees`]. `hashes` follow the trees, and
-/// are empty before cluster version 5.
-pub fn encode_tree_block(trees: &[(u32, Tree)], hashes: &TreeHashes) -> Bytes {
-    let trees = Vec::from_iter(trees.iter().map(|(index, tree)| (*index, TreeLayout::from(tree))));
-    if hashes.is_empty() { encode(&trees) } else { encode(&(trees, hashes)) }
-}
-
-/// Reverses [`encode_tree_block`].
-pub fn decode_tree_block(bytes: &[u8]) -> Result<(Vec<(u32, Tree)>, TreeHashes), DecodeError> {
-    let (trees, Appended(hashes)): (Vec<(u32, TreeLayout)>, _) = decode(bytes)?;
-    Ok((trees.into_iter().map(|(index, tree)| (index, tree.into())).collect(), hashes))
 }
 
 impl From<&Header> for HeaderLayout {
@@ -365,26 +346,6 @@ impl From<LeavesLayout> for Leaves {
             pacing: layout.pacing,
             returned: layout.returned,
             leases: layout.leases,
-        }
-    }
-}
-
-impl From<&Tree> for TreeLayout {
-    fn from(tree: &Tree) -> Self {
-        Self {
-            slice_offsets: tree.slice_offsets.clone(),
-            built_index: tree.built_index,
-            certificate_offset: tree.certificate_offset,
-        }
-    }
-}
-
-impl From<TreeLayout> for Tree {
-    fn from(layout: TreeLayout) -> Self {
-        Self {
-            slice_offsets: layout.slice_offsets,
-            built_index: layout.built_index,
-            certificate_offset: layout.certificate_offset,
         }
     }
 }

@@ -1,30 +1,19 @@
-//! What release 0.4.0 keeps for its skip by time, in the log, the state and the records.
+//! What release 0.4.0 keeps in the records for its skip by time.
 //!
-//! No recovery of this release reads it, except for a pending seal. It is still decoded and replayed,
-//! because a replica at cluster version 4 compares its digest with that release's, and can return to it.
+//! No recovery of this release reads it, except for a pending seal. It is still decoded and written,
+//! because a replica at cluster version 4 can return to that release.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 
 use leafsign_protocol::{Ballot, Epoch, LogPosition, Mark};
 use serde::{Deserialize, Serialize};
 
-use crate::reservations::{CeilingId, Seal};
+use super::ceiling_id::CeilingId;
+use super::seal::Seal;
 
-/// A longer interval between two batches is a gap in the timeline.
-const MIN_GAP_MS: u64 = 5500;
-const MAX_GAP_COUNT: usize = 256;
 /// Of the ranges of failovers in a lineage, and of its other ranges.
 const MAX_RANGE_COUNT: usize = 64;
 const MAX_FAILOVER_TERM_COUNT: u64 = 32;
-
-/// The part of the state that only a checkpoint below cluster version 5 holds.
-#[derive(Clone, Debug, Default)]
-pub struct Version4Recovery {
-    pub timeline: Timeline,
-    pub lineage: Arc<Lineage>,
-    pub covered_seals: Option<Arc<RecordedSeals>>,
-}
 
 /// The part of a record that only format 2 holds.
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
@@ -33,52 +22,6 @@ pub struct Format2Fields {
     /// The stores that may hold a valid record: its own set, and the former ones.
     pub known_urls: Vec<String>,
     pub committed_time_skip: Option<Epoch>,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Receipt {
-    version: u32,
-    origin: Epoch,
-    pub epoch: Epoch,
-    pub keys: Vec<ReceiptLine>,
-    checksum: String,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReceiptLine {
-    /// In hexadecimal.
-    pub public_key: String,
-    pub ceiling: u64,
-    max_rate: u64,
-    wall_time_ms: u64,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Timeline {
-    last_batch: Option<LogPosition>,
-    gaps: Arc<VecDeque<Gap>>,
-    epochs: Arc<Vec<EpochRecord>>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Gap {
-    last_batch: LogPosition,
-    start_ms: u64,
-    end_ms: u64,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct EpochRecord {
-    epoch: Epoch,
-    started_at_ms: u64,
-    coverage: Option<Coverage>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Coverage {
-    positions: Vec<(LogPosition, LogPosition)>,
-    answer_times_ms: Option<(u64, u64)>,
-    ancestor: Option<LogPosition>,
 }
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
@@ -113,29 +56,9 @@ struct RecordedSeal {
     last_entry_time_ms: u64,
 }
 
-impl Version4Recovery {
-    /// The batch at `position` moves the ledger's wall time from `start_ms` to `end_ms`.
-    pub fn record_batch(&mut self, position: LogPosition, start_ms: u64, end_ms: u64) {
-        let Some(last_batch) = self.timeline.last_batch.replace(position) else { return };
-        if start_ms.abs_diff(end_ms) < MIN_GAP_MS && last_batch.term.epoch == position.term.epoch {
-            return;
-        }
-        let gaps = Arc::make_mut(&mut self.timeline.gaps);
-        gaps.push_back(Gap { last_batch, start_ms, end_ms });
-        if gaps.len() > MAX_GAP_COUNT
-            && let Some(oldest) = gaps.pop_front()
-            && oldest.last_batch.ballot() == gaps[0].last_batch.ballot()
-        {
-            gaps[0] = Gap { end_ms: gaps[0].end_ms, ..oldest };
-        }
-    }
-
-    pub fn record_epoch(&mut self, record: EpochRecord) {
-        Arc::make_mut(&mut self.timeline.epochs).push(record);
-    }
-
+impl Lineage {
     pub fn add_ranges(&mut self, added_ranges: Vec<SkippedRange>) {
-        let ranges = &mut Arc::make_mut(&mut self.lineage).ranges;
+        let ranges = &mut self.ranges;
         let is_failover = |range: &SkippedRange| {
             let (first, last) = (range.previous.term, range.ballot.term);
             first.epoch == last.epoch
@@ -149,17 +72,18 @@ impl Version4Recovery {
             }
         }
     }
+}
 
-    pub fn cover_seals(&mut self, added: RecordedSeals) {
-        let covered = Arc::make_mut(self.covered_seals.get_or_insert_default());
+impl RecordedSeals {
+    pub fn merge(&mut self, added: RecordedSeals) {
         for (epoch, seal) in added.seals {
-            let kept = covered.seals.entry(epoch).or_insert(seal);
+            let kept = self.seals.entry(epoch).or_insert(seal);
             if seal.branch_time_ms < kept.branch_time_ms {
                 *kept = seal;
             }
         }
         for (id, epoch) in added.suspect_keys {
-            let kept = covered.suspect_keys.entry(id).or_insert(epoch);
+            let kept = self.suspect_keys.entry(id).or_insert(epoch);
             *kept = epoch.max(*kept);
         }
     }

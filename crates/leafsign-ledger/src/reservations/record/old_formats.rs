@@ -6,8 +6,8 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use leafsign_protocol::{Appended, DecodeError, Epoch, decode, encode};
 
-use super::version_4_recovery::{Format2Fields, Lineage};
-use crate::reservations::{CeilingId, Record, RecordFormat, RecordedKey, SeedId};
+use super::{Record, RecordFormat, RecordedKey};
+use crate::reservations::{CeilingId, Format2Fields, Lineage, SeedId};
 
 /// What release 0.3.0 writes: the keys, `set_number`, `successor_urls`, `resumed_epoch` and `head_urls`.
 type Format2Body =
