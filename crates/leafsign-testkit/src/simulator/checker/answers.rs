@@ -196,6 +196,14 @@ impl Checker {
         first: &ReturnedSignature,
         second: &ReturnedSignature,
     ) -> Option<&'static str> {
+        let (older, newer) = (first.binding.min(second.binding), first.binding.max(second.binding));
+        let decisions = self.history.list_decisions_backward(newer);
+        let mut later_decisions = decisions.take_while(|(entry, _)| entry.parent >= Some(older));
+        if self.history.is_ancestor(older, newer)
+            && later_decisions.any(|(_, it)| matches!(it, Decision::AcceptLostRecords { .. }))
+        {
+            return Some("AcceptedLoss");
+        }
         if self.is_separated_by_restore(first.binding, second.binding) {
             return Some("LostInRestore");
         }
