@@ -8,6 +8,7 @@ A seed passes despite everything on this page. An exemption should cover only th
 |---|---|---|
 | `RetryChanged.LostInRestore`, `RevocationLostInRestore` | A second signature for a request, or one with a revoked token | The two entries are on different branches, with a restore since their fork. |
 | `UnreportedStoreRollback`, `RetryChanged.UnreportedStoreRollback` | A reused leaf, a lost binding, lease, revocation, update or refusal, or counters without them | One side of that conflict is on a branch that a rollback of the stores lost, and the other side's history lacks that branch. Both sides are in one generation. The rollback of one store with a minority of the heads never counts. A duplicated request that creates an object of an emptied store again is a rollback of that store. **No other exemption accepts a reused leaf.** |
+| `RetryChanged.AcceptedLoss` | A second signature for a request, and one more spent leaf per 64 accepted bytes | An `AcceptLostRecords` is between the two bindings. The checker does not know whether its ranges hold the first. |
 | `HeadInFailedStore` | A slot without a vote until its new ID is promoted | A fault hit that slot's requests to the store of its head, or to either store of its transfer, within the last 5 s. |
 | `KeyFrozen` | A recovery after which the main key is frozen | A committed entry froze it: a seal with a cause, or a client's request. Every signer must sign with a new key instead. |
 | `KeyExhausted` | The same for an exhausted key | The committed entries have bound or skipped every leaf of the generation's sector. Each skip within a sector has an upper bound. Only a key whose history has accepted no sectors may lose all its leaves in a generation. |
@@ -40,7 +41,8 @@ The number of a generation is always true: the operator repeats it only on the s
 | Refills a store | The leader reports it as empty. | `refills` |
 | Repeats a move | It is unfinished. | |
 | Empties a move's destination | The faults have ended, and the move is refused because another history has used it. | `emptied_destinations` |
-| Erases a replica's disk, once; the 45 s start again | It reports a record that is lost with its index, an index file was damaged, and no replica that has applied as much has the record. | `removed_unindexed_archives` |
+| Erases a replica's disk, once; the 45 s start again | At cluster version 4, it reports a record that is lost with its index, an index file was damaged, and no replica that has applied as much has the record. | `removed_unindexed_archives` |
+| Accepts lost records | The leader reports them, and an index file was damaged. | `loss_acceptances` |
 | Restarts a replica | It has exited, or its disk still fails when the faults end. One that exits for its version gets the current build. | `replica_stopped_by_*` |
 
 No random fault loses a disk or a store while a command with a true assertion runs. When the faults end, copies and clones stop, and all clocks are corrected.
@@ -63,7 +65,7 @@ None of these accepts a reused leaf or a changed retry.
 | A failing store beside a replica that has restarted, or whose head took a proxy write (seed 91005125 at bc695b6), and that has not served since, while the status names H10's wait | A reported seal; the remedy is still checked. | The run's end |
 | A rollback, a copy or a restore | A logged seal. It may freeze keys only after a rollback of a store of its generation, or in a cold start, of any. | The run's end |
 | Altered memory | Refused decisions, the leaves that they skip, and an exit by the counters' assertion or for divergence | The run's end |
-| A damaged archive segment | `skipped_by_faulty_tree`, in a history with a `SkipTree` | The run's end |
+| A damaged archive segment | `skipped_by_faulty_tree`, in a history with a `SkipTree`, and with none of a tree that was certified at cluster version 5 | The run's end |
 | A wrong tree job | Withheld signatures, and `skipped_by_faulty_tree` | The run's end |
 
 ## Changes since 0.3.0

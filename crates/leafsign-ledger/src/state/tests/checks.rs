@@ -323,8 +323,12 @@ fn archives_only_trees_below_the_frontier_and_still_finds_them() {
 
 #[test]
 fn tree_skip_keeps_bindings_and_uses_up_pacing() {
-    let mut fixture = Fixture::new("h5w8/h5w8", 100);
+    // A key from before version 4 answers no retry until its records are verified.
+    let mut fixture = Fixture::replay(&[]);
+    let cause = EpochCause::Bootstrap { admin_token_hash: ADMIN_TOKEN, key_fingerprint: [0; 32] };
+    fixture.start_epoch(fixture.create_epoch_start(cause, Vec::new()));
     fixture.apply_valid([Decision::RaiseVersion { cluster_version: CLUSTER_VERSION }]);
+    fixture.apply_valid(create_key("firmware", 7, "h5w8/h5w8", 100));
     fixture.open_session(1);
     fixture.certify_trees(70);
     fixture.apply_valid([create_lease(0..8)]);
