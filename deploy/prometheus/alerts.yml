@@ -39,7 +39,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: A replica sees no current record in store {{ $labels.store }}.
-      # Only the leader reports a denial. A lost or empty store stays unretired, and needs no action.
+      # Only the leader reports a denial. `leafsign cluster status` lists every former store that is not fenced.
       - alert: LeafsignOldStoreDenied
         expr: max by (job, cluster, store) (leafsign_store_unretired{denied="true"}) == 1
         for: 5m
