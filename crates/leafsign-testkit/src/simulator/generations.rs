@@ -22,7 +22,8 @@ impl World {
         let generation = match self.operator.generation_stores.last_key_value() {
             Some((latest, urls)) => {
                 let mut slots = self.list_slots().into_iter();
-                let is_repeatable = !self.checker.has_logged_generation(*latest)
+                let is_repeatable = *latest > self.operator.refused_generation
+                    && !self.checker.has_logged_generation(*latest)
                     && slots.all(|slot| self.find_store_urls(slot).is_none_or(|it| it == urls));
                 latest + u8::from(!is_repeatable)
             }

@@ -123,6 +123,9 @@ impl World {
                 ..request.clone()
             })
         })?;
+        if matches!(&reply, Err(OperatorError::Refused(cause)) if cause.contains("used twice")) {
+            self.operator.refused_generation = request.generation.0;
+        }
         Ok(reply.map(|reply| {
             let OperatorReply::RecoveryPlan(plan) = reply else {
                 panic!("a prepared restore has no plan: {reply:?}")

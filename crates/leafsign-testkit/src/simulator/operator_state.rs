@@ -34,6 +34,8 @@ pub struct Operator {
     pub revoked_queries: Vec<&'static str>,
     /// Each number that was passed to `--generation`, with the URLs of its stores.
     pub generation_stores: BTreeMap<u8, Vec<String>>,
+    /// The latest number that the ledger has refused as used. It can refuse one that has only claimed.
+    pub refused_generation: u8,
     pub are_teams_suspended: bool,
     pub backups: Vec<MemoryFileSystem>,
     pub sequence: u64,

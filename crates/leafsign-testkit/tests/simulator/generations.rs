@@ -75,7 +75,7 @@ fn each_generation_starts_at_its_sector_with_a_backup_of_any_age() {
 #[test]
 fn old_cluster_signs_to_the_end_of_its_sector_beside_the_new_generation() {
     let settings = Settings { key_params: "h10w2", ..create_settings() };
-    assert_caught(Mutant::RaisesPastSector, Property::LeafUniqueness, settings, |world| {
+    assert_caught(Mutant::RaisesPastSector, Property::Accounting, settings, |world| {
         let cluster = SecondCluster {
             backup: 0,
             store_set: 2,
