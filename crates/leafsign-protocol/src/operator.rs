@@ -245,6 +245,10 @@ pub struct RecoveryPlan {
     pub keys_without_sectors: Appended<Vec<String>>,
     /// Whether entries can be lost.
     pub is_restore: Appended<bool>,
+    /// The keys whose remaining leaves are all held, so that they sign only after `key release`.
+    pub held_keys: Appended<Vec<String>>,
+    /// The epoch of the bootstrap, which identifies the cluster. Only a restore has it.
+    pub origin: Appended<Option<Epoch>>,
 }
 
 impl RecoveryPlan {
@@ -379,6 +383,9 @@ pub struct ReplicaStatus {
     /// The first ranges of the archive that are lost with their index, and that no operator has accepted.
     #[serde(default)]
     pub lost_ranges: Appended<Vec<std::ops::Range<u64>>>,
+    /// `None` from wire version 5, and from a replica without data.
+    #[serde(default)]
+    pub generation: Appended<Option<GenerationStatus>>,
 }
 
 /// A replica's verification of the archive's records from before cluster version 4.
@@ -392,6 +399,19 @@ pub struct ArchiveVerification {
     pub copy_failure: Option<String>,
     /// Why the verification cannot finish without [`OperatorRequest::AcceptArchive`].
     pub acceptable_failure: Option<String>,
+}
+
+/// What a replica knows of the generations, each of which has its own leaves.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct GenerationStatus {
+    /// The epoch of the bootstrap, which identifies the cluster.
+    pub origin: Epoch,
+    /// That of its data.
+    pub current: u8,
+    /// The highest that its data, a connected node or a store's record shows.
+    pub highest: u8,
+    /// Whether a key of the latest backup would have no leaf in a later generation, for lack of sectors.
+    pub lacks_sectors_backup: bool,
 }
 
 impl ReplicaStatus {

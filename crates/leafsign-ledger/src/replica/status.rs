@@ -1,7 +1,8 @@
 //! What a replica reports about itself: to its leader, signers, peers, operators and metrics.
 
 use leafsign_protocol::operator::{
-    NodeVersion, OperatorReply, ReplicaStatus, Role, StalledStage, StoreState, StoreStatus,
+    GenerationStatus, NodeVersion, OperatorReply, ReplicaStatus, Role, StalledStage, StoreState,
+    StoreStatus,
 };
 use leafsign_protocol::signer::Readiness;
 use leafsign_protocol::{Appended, Mark, Slot};
@@ -81,8 +82,23 @@ impl Replica {
                 self.summary.unknown_ranges.iter().take(MAX_LOST_RANGE_COUNT).cloned().collect(),
             ),
             unretired_stores: Appended(unretired_stores),
+            generation: Appended(self.describe_generation()),
             archive_verification: Appended(self.describe_prefix_verification()),
         }
+    }
+
+    /// The applier adds `lacks_sectors_backup`, which needs the keys.
+    fn describe_generation(&self) -> Option<GenerationStatus> {
+        let header = &self.summary.header;
+        let records = self.stores.list_valid_records().map(|(_, record)| record);
+        let owners = records.chain(self.stores.list_superseded_records()).map(|it| it.owner);
+        let highest = owners.fold(self.merge_observed_marks().highest_epoch, Ord::max);
+        Some(GenerationStatus {
+            origin: header.origin?,
+            current: header.epoch.get_generation(),
+            highest: highest.max(header.epoch).get_generation(),
+            lacks_sectors_backup: false,
+        })
     }
 
     pub(super) fn describe_status(

@@ -81,12 +81,12 @@ impl LedgerState {
         self.header.epoch.get_generation()
     }
 
-    /// Returns whether a key would have no leaf in a later generation only because `index`, the end of
-    /// some data, is before the acceptance of its sectors.
-    pub fn lacks_sectors_at(&self, index: u64) -> bool {
-        let is_waiting = |key: &std::sync::Arc<Key>| !key.sectors.is_accepted();
-        (self.get_generation() == 0 && self.keys.iter().any(is_waiting))
-            || index < self.recovery.sectors_index
+    /// Returns whether the latest backup precedes the acceptance of a key's sectors.
+    pub fn lacks_sectors_backup(&self) -> bool {
+        let backup_index = self.header.last_backup.map_or(0, |(index, _)| index);
+        backup_index < self.recovery.sectors_index
+            || (self.get_generation() == 0
+                && self.keys.iter().any(|key| !key.sectors.is_accepted()))
     }
 
     pub(super) fn set_sectors(

@@ -113,6 +113,9 @@ impl Applier {
             let (state, is_ready) = (&snapshot.state, status.readiness == Readiness::Ready);
             let suspects = state.keys.iter().filter(|key| key.is_reuse_suspected);
             status.suspect_keys = suspects.map(|key| key.identity.name.to_string()).collect();
+            if let Some(generation) = &mut status.generation.0 {
+                generation.lacks_sectors_backup = state.lacks_sectors_backup();
+            }
             if is_ready {
                 status.audit_head = Some(state.audit_head);
                 snapshot.count_leased_leaves(&mut status);

@@ -11,18 +11,18 @@ use leafsign_protocol::operator::{
     FormerStoreUrls, MigrationOptions, OperatorRequest, RecoveryPlan, RestoreRequest,
     StoresAssertion,
 };
-use leafsign_protocol::{Appended, MAX_GENERATION, Slot, TokenHash};
+use leafsign_protocol::{Appended, Epoch, MAX_GENERATION, Slot, TokenHash};
 use leafsign_store::StoreUrl;
 use serde_json::{Value, json};
 
-use crate::GlobalOptions;
-use crate::commands::cluster::receipt::save_receipt;
+use crate::commands::cluster::receipt::Receipt;
 use crate::commands::cluster::status::{ClusterStatus, State};
 use crate::files::get_parent_directory;
 use crate::operator::{Operator, OperatorOptions, expect_reply};
 use crate::output::{format_table_with_header, print_result, quote_path, read_answer};
 use crate::secrets::generate_token;
 use crate::time::format_time;
+use crate::{GlobalOptions, UsageError};
 
 /// Long enough for a running node to reconnect.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -110,7 +110,7 @@ impl Args {
         FormerStoreUrls { former_urls, destroyed_urls }
     }
 
-    fn check_options(&self) -> anyhow::Result<()> {
+    fn check_options(&self) -> Result<(), UsageError> {
         let removed_options = [
             ("--receipt", self.removed.receipt.is_some()),
             ("--no-earlier-restore", self.removed.no_earlier_restore),
@@ -119,21 +119,21 @@ impl Args {
             ("--old-store", !self.removed.old_store.is_empty()),
             ("--abandon-store", !self.removed.abandon_store.is_empty()),
         ];
-        if let Some((name, _)) = removed_options.iter().find(|(_, is_given)| *is_given) {
-            bail!(
+        let removed_option = removed_options.iter().find(|(_, is_given)| *is_given);
+        Err(UsageError(match (removed_option, self.stores_lost, self.generation) {
+            (Some((name, _)), ..) => format!(
                 "{name} was removed. Use --stores-lost --generation N, which needs no clock, receipt or \
                  old store: N is 1 for the first such recovery, then 2, and so on"
-            );
-        }
-        match (self.stores_lost, self.generation) {
-            (true, None) => bail!(
-                "--stores-lost needs --generation N, with a number that no recovery of this cluster has used: \
-                 1 for the first, then 2, and so on. `cluster status`, `cluster verify-backup` and `verify` \
-                 show the generation of a ledger, a backup and a signature"
             ),
-            (false, Some(_)) => bail!("--generation needs --stores-lost"),
-            _ => Ok(()),
-        }
+            (None, true, None) => {
+                "--stores-lost needs --generation N, with a number that no recovery of this cluster has used: \
+                 1 for the first, then 2, and so on. Each receipt, `cluster status` and `cluster verify-backup` \
+                 show numbers that were used; one that is too high is safe"
+                    .into()
+            }
+            (None, false, Some(_)) => "--generation needs --stores-lost".into(),
+            _ => return Ok(()),
+        }))
     }
 }
 
@@ -223,6 +223,8 @@ async fn recover_restored(
     let (_, reply) =
         operator.call_cluster(|| OperatorRequest::PlanRestore(request.clone())).await?;
     let shown_plan = expect_reply!(reply, RecoveryPlan)?;
+    let origin = shown_plan.origin.0.context("the plan of a restore names no cluster")?;
+    check_generation_has_no_receipt(args, origin)?;
     if args.dry_run {
         return print_result(options, &describe_plan(&shown_plan), |_| format_plan(&shown_plan));
     }
@@ -251,11 +253,6 @@ async fn recover_restored(
 
     check_highest_log(operator, Some(slot)).await?;
 
-    // The receipt notes the generation before any of its leaves can be used.
-    let default_path =
-        || args.operator.operator_config.with_file_name(format!("receipt-{}.json", plan.epoch));
-    let receipt_path = args.receipt_output.clone().unwrap_or_else(default_path);
-    save_receipt(&receipt_path, plan.epoch)?;
     if let Err(error) =
         operator.call_replica(slot, OperatorRequest::CommitRestore { epoch: plan.epoch }).await
     {
@@ -269,6 +266,13 @@ async fn recover_restored(
              again{token_text}",
             operator.insert_config_path(&error.to_string()),
         );
+    }
+    // A run that ends before this point can be repeated with its generation.
+    let default_path =
+        || args.operator.operator_config.with_file_name(format!("receipt-{}.json", plan.epoch));
+    let receipt_path = args.receipt_output.clone().unwrap_or_else(default_path);
+    if let Err(error) = Receipt::new(origin, plan.epoch).save(&receipt_path) {
+        eprintln!("warning: {error:#}; save the receipt with `leafsign cluster receipt`");
     }
     let mut text = format!("{}The ledger is unsealed.\n", format_plan(&plan));
     if let Some(generation) = args.generation {
@@ -311,11 +315,25 @@ pub async fn check_releases(operator: &Operator) -> anyhow::Result<()> {
     }
 }
 
+/// The receipts on this machine outlive every node and store that knows of their generations.
+fn check_generation_has_no_receipt(args: &Args, origin: Epoch) -> anyhow::Result<()> {
+    let directory = get_parent_directory(&args.operator.operator_config);
+    match args.generation.zip(Receipt::find_latest(directory, origin)) {
+        Some((requested, (receipt, path))) if requested <= receipt.generation => bail!(
+            "nothing was changed: {} shows that generation {} has started, and a number that is used twice \
+             reuses leaves. Pass a number above every one that was ever used",
+            quote_path(&path),
+            receipt.generation
+        ),
+        _ => Ok(()),
+    }
+}
+
 /// Fails before the stores are claimed if the receipt could not be saved.
 fn check_receipt_output(args: &Args) -> anyhow::Result<()> {
     anyhow::ensure!(
         !args.receipt_output.as_deref().is_some_and(crate::output::is_standard_output),
-        "--receipt-output must be a file, because the receipt is synced before the restore commits"
+        "--receipt-output must be a file; `leafsign cluster receipt` prints the receipt"
     );
     if let Some(path) = args.receipt_output.as_ref().filter(|path| path.symlink_metadata().is_ok())
     {
@@ -353,6 +371,7 @@ fn describe_plan(plan: &RecoveryPlan) -> Value {
         "frozen_keys": plan.frozen_keys,
         "suspect_keys": plan.suspect_keys,
         "keys_without_sectors": plan.keys_without_sectors,
+        "held_keys": plan.held_keys,
         "lost_keys": Vec::from_iter(plan.list_key_losses()),
     })
 }
@@ -394,6 +413,12 @@ pub fn format_plan(plan: &RecoveryPlan) -> String {
             "it has no leaf left in this generation"
         };
         text += &format!("Key {} can never sign again: {cause}.\n", name.escape_debug());
+    }
+    if !plan.held_keys.0.is_empty() {
+        text += &format!(
+            "All remaining leaves of these keys are held, so they sign only after `leafsign key release`: {}.\n",
+            plan.held_keys.0.join(", ").escape_debug()
+        );
     }
     if !plan.suspect_keys.0.is_empty() {
         text += &format!(

@@ -47,6 +47,7 @@ mod restores_slow;
 mod revocations;
 mod roles;
 mod rolling_upgrade;
+mod sectors;
 mod signer_instances;
 mod signing;
 mod signing_fixture;

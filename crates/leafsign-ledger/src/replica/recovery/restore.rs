@@ -35,6 +35,16 @@ struct KeySkip<'a> {
     bound: u64,
 }
 
+impl KeySkip<'_> {
+    fn count_remaining(&self, generation: u8) -> u64 {
+        self.sectors.get_sector(self.key.identity.params, generation).end.saturating_sub(self.bound)
+    }
+
+    fn is_held(&self, generation: u8) -> bool {
+        (1..=self.key.policy.held_leaves).contains(&self.count_remaining(generation))
+    }
+}
+
 impl LeafLimits {
     pub(super) fn from_verified_stores(input: PlanInput<'_>) -> Self {
         let (stores, generation) = (&input.report.stores, input.epoch.get_generation());
@@ -162,6 +172,12 @@ pub fn plan_restore(
         |skip: &&KeySkip<'_>| epoch.get_generation() > 0 && !skip.sectors.is_accepted();
     draft.description = RecoveryPlan {
         is_restore: Appended(true),
+        origin: Appended(state.header.origin),
+        held_keys: Appended(
+            (skips.iter().filter(|skip| skip.is_held(epoch.get_generation())))
+                .map(|skip| skip.key.identity.name.to_string())
+                .collect(),
+        ),
         voids_bindings,
         losses: list_losses(&skips, epoch.get_generation()),
         missing_keys: Appended(format_missing_keys(state, &missing_keys)),
@@ -255,14 +271,11 @@ fn bind_admin_token(token_hash: TokenHash, certificate: OperatorId) -> [Decision
 }
 
 fn list_losses(skips: &[KeySkip<'_>], generation: u8) -> Vec<KeyLoss> {
-    let describe_loss = |&KeySkip { key, sectors, bound }: &KeySkip<'_>| KeyLoss {
-        name: key.identity.name.to_string(),
-        capacity: key.leaves.capacity,
-        skipped: key.leaves.count_unspent_below(bound),
-        remaining_after: sectors
-            .get_sector(key.identity.params, generation)
-            .end
-            .saturating_sub(bound),
+    let describe_loss = |skip: &KeySkip<'_>| KeyLoss {
+        name: skip.key.identity.name.to_string(),
+        capacity: skip.key.leaves.capacity,
+        skipped: skip.key.leaves.count_unspent_below(skip.bound),
+        remaining_after: skip.count_remaining(generation),
     };
     let mut losses = Vec::from_iter(skips.iter().map(describe_loss));
     losses.sort_by(|first, second| first.name.cmp(&second.name));

@@ -78,7 +78,9 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
             Command::RefillStores(args) => stores::run_refill(args, options).await,
             Command::MoveStores(args) => stores::run_move(args, options).await,
             Command::DeclareDestroyed(args) => stores::run_declare_destroyed(args, options).await,
-            Command::RetireStore(_) => Err(anyhow::anyhow!(stores::REMOVED_RETIRE_STORE)),
+            Command::RetireStore(_) => {
+                Err(crate::UsageError(stores::REMOVED_RETIRE_STORE.into()).into())
+            }
         }?;
         Ok(ExitCode::SUCCESS)
     })

@@ -1,17 +1,30 @@
 //! A restore's receipt, and `leafsign cluster receipt`.
 //!
-//! A receipt only tells an operator which generation was used last. No recovery depends on one.
+//! A receipt notes a generation that was used, and outlives the nodes and stores that show it.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use leafsign_protocol::Epoch;
-use serde_json::{Value, json};
+use serde::{Deserialize, Serialize};
 
 use crate::GlobalOptions;
 use crate::files::{PUBLIC_MODE, create_file};
 use crate::operator::OperatorOptions;
 use crate::output::{is_standard_output, print_result};
+
+/// The receipts of version 1 are all of generation 0.
+const RECEIPT_VERSION: u32 = 2;
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    version: u32,
+    pub generation: u8,
+    /// The epoch of the cluster's bootstrap.
+    origin: Epoch,
+    /// The epoch that the restore started.
+    epoch: Epoch,
+}
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -27,28 +40,46 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     let slot = operator.wait_for_ready_replica().await.context(
         "only a ledger that serves is known to hold the latest restore; a restored disk may not",
     )?;
-    let last_restore = operator.get_statuses().await.swap_remove(slot.0.into())?.last_restore;
-    let epoch = last_restore.context("this ledger has never been restored")?;
+    let status = operator.get_statuses().await.swap_remove(slot.0.into())?;
+    let epoch = status.last_restore.context("this ledger has never been restored")?;
+    let generation =
+        status.generation.0.with_context(|| format!("{slot} runs an earlier release"))?;
+    let receipt = Receipt::new(generation.origin, epoch);
     let text = match args.output.as_deref().filter(|path| !is_standard_output(path)) {
         Some(path) => {
-            save_receipt(path, epoch)?;
+            receipt.save(path)?;
             format!("wrote the receipt of epoch {epoch} to {}", path.display())
         }
-        None => format!("{:#}", create_receipt(epoch)),
+        None => serde_json::to_string_pretty(&receipt)?,
     };
-    print_result(options, &create_receipt(epoch), |_| text)?;
+    print_result(options, &receipt, |_| text)?;
     Ok(())
 }
 
-/// Writes the receipt of `epoch` durably. An existing file is accepted only if it is that receipt.
-pub fn save_receipt(path: &Path, epoch: Epoch) -> anyhow::Result<()> {
-    let text = format!("{:#}\n", create_receipt(epoch));
-    match std::fs::read_to_string(path).is_ok_and(|existing| existing == text) {
-        true => Ok(()),
-        false => create_file(path, &text, PUBLIC_MODE),
+impl Receipt {
+    pub fn new(origin: Epoch, epoch: Epoch) -> Self {
+        Self { version: RECEIPT_VERSION, generation: epoch.get_generation(), origin, epoch }
     }
-}
 
-fn create_receipt(epoch: Epoch) -> Value {
-    json!({ "version": 2, "generation": epoch.get_generation(), "epoch": epoch })
+    /// Writes it durably. An existing file is accepted only if it is the same receipt.
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        if Self::load(path) == Some(*self) {
+            return Ok(());
+        }
+        create_file(path, &(serde_json::to_string_pretty(self)? + "\n"), PUBLIC_MODE)
+    }
+
+    /// Returns the `receipt-*.json` of the cluster `origin` in `directory` with the highest generation.
+    pub fn find_latest(directory: &Path, origin: Epoch) -> Option<(Self, PathBuf)> {
+        let load_entry = |entry: std::fs::DirEntry| {
+            entry.file_name().to_str()?.strip_prefix("receipt-")?.strip_suffix(".json")?;
+            Some((Self::load(&entry.path()).filter(|it| it.origin == origin)?, entry.path()))
+        };
+        let receipts = std::fs::read_dir(directory).ok()?.flatten().filter_map(load_entry);
+        receipts.max_by_key(|(receipt, _)| receipt.epoch)
+    }
+
+    fn load(path: &Path) -> Option<Self> {
+        serde_json::from_slice(&std::fs::read(path).ok()?).ok()
+    }
 }

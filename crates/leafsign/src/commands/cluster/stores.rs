@@ -8,10 +8,10 @@ use leafsign_protocol::operator::{MoveOptions, OperatorRequest, ReplicaStatus, S
 use leafsign_store::StoreUrl;
 
 use super::status::ClusterStatus;
-use crate::GlobalOptions;
 use crate::deployment::Spec;
 use crate::operator::{Operator, OperatorOptions};
 use crate::output::print_result;
+use crate::{GlobalOptions, UsageError};
 
 pub const REMOVED_RETIRE_STORE: &str = "retire-store was removed. After `leafsign recover --restored \
     --stores-lost --generation N`, old stores cannot cause a reuse. The ledger fences a store that an earlier \
@@ -63,13 +63,15 @@ struct RemovedOptions {
 }
 
 impl RemovedOptions {
-    fn check_absent(&self) -> anyhow::Result<()> {
-        ensure!(
-            !self.stores_lost && self.old_store.is_empty() && self.abandon_store.is_empty(),
+    fn check_absent(&self) -> Result<(), UsageError> {
+        if !self.stores_lost && self.old_store.is_empty() && self.abandon_store.is_empty() {
+            return Ok(());
+        }
+        Err(UsageError(
             "--stores-lost, --old-store and --abandon-store were removed from this command. If most stores are \
              lost permanently, run `leafsign recover --restored --stores-lost --generation N`"
-        );
-        Ok(())
+                .into(),
+        ))
     }
 }
 

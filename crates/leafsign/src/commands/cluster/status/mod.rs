@@ -3,6 +3,7 @@
 mod advice;
 mod archive;
 mod placement;
+mod sectors;
 mod signers;
 mod text;
 mod warnings;
@@ -59,6 +60,10 @@ pub struct ClusterStatus {
     pub warnings: Vec<String>,
     /// `None` until a replica holds a history.
     pub cluster_version: Option<u32>,
+    /// That of the replicas' latest data.
+    pub generation: Option<u8>,
+    /// The highest that any node or store shows. `recover --stores-lost` needs a higher one.
+    pub highest_generation: Option<u8>,
     pub last_backup_time_ms: Option<u64>,
 }
 
@@ -173,6 +178,11 @@ impl ClusterStatus {
                 .map(|status| status.cluster_version)
                 .max()
                 .filter(|version| *version > 0),
+            generation: statuses.iter().filter_map(|it| Some(it.generation.0?.current)).max(),
+            highest_generation: statuses
+                .iter()
+                .filter_map(|it| Some(it.generation.0?.highest))
+                .max(),
             last_backup_time_ms: statuses
                 .iter()
                 .filter_map(|status| status.last_backup_time_ms)
@@ -264,6 +274,7 @@ pub(super) mod tests {
             archive_verification: Default::default(),
             lost_ranges: Default::default(),
             unretired_stores: Default::default(),
+            generation: Default::default(),
         };
         edit(&mut status);
         ReplicaRow {

@@ -64,6 +64,12 @@ impl fmt::Display for ClusterStatus {
         if let Some(version) = self.cluster_version {
             write!(formatter, "\ncluster version: {version}")?;
         }
+        if let Some(generation) = self.generation {
+            write!(formatter, "\ngeneration: {generation}")?;
+        }
+        if let Some(highest) = self.highest_generation.filter(|it| Some(*it) > self.generation) {
+            write!(formatter, ", but a node or a store shows generation {highest}")?;
+        }
         match self.last_backup_time_ms {
             _ if !is_serving => {
                 write!(formatter, "\nlatest backup: unknown until the ledger serves")

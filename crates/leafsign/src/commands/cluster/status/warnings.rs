@@ -34,6 +34,7 @@ pub fn list_warnings(
         ));
     }
     warnings.extend(super::archive::describe_unanchored_archive(statuses));
+    warnings.extend(super::sectors::list_warnings(statuses));
     for status in statuses {
         let slot = status.id.slot;
         if let Some(offset) = status.damaged_archive_offset {
@@ -52,14 +53,6 @@ pub fn list_warnings(
                 "the configuration of {slot} names other stores than the ledger uses, which a restore would \
                  rely on. Run `leafsign cluster move-stores`, or copy its whole directory from the latest \
                  `leafsign cluster init`, and restart it."
-            ));
-        }
-        for store in status.list_old_stores().filter(|store| store.is_denied) {
-            warnings.push(format!(
-                "{slot} has no access to the old store {}, and a restore on it can reuse leaves. Give the \
-                 replicas its credentials. Only if it is deleted or empty, run `leafsign cluster declare-destroyed` \
-                 with its URL.",
-                store.url
             ));
         }
         if status.is_diverged {
