@@ -203,13 +203,13 @@ impl GroupView<'_> {
         let missing_heads = self.statuses.iter().filter(|status| {
             status.head.0.is_some_and(|report| matches!(report.access, HeadAccess::Missing))
         });
-        let are_stores_behind = self.heads == HeadsAssessment::Behind
-            || is_majority(missing_heads.count(), self.nodes.replica_count);
         // A later generation has stores of its own, so these heads lack its entries without a rollback.
         let generation = self.log.get_last_ballot().term.epoch.get_generation();
         let is_superseded =
             self.nodes.highest_commit.is_some_and(|it| it.term.epoch.get_generation() > generation);
-        match self.has_heads && are_stores_behind && !is_superseded {
+        let are_stores_behind = (self.heads == HeadsAssessment::Behind && !is_superseded)
+            || is_majority(missing_heads.count(), self.nodes.replica_count);
+        match self.has_heads && are_stores_behind {
             true => SealCause::StoresRolledBack,
             false => SealCause::RolledBack(loss),
         }
