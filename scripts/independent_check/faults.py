@@ -86,13 +86,15 @@ def is_stopped(node: Node) -> bool:
     return not stats.returncode and all(line.rsplit(")", 1)[1].split()[0] in "TZ" for line in stats.stdout.splitlines())
 
 
-def confirm_restarted_replicas(cluster: Cluster, absent: Node) -> bool:
+def confirm_restarted_replicas(cluster: Cluster, absent: Node, is_disconnected: bool = False) -> bool:
     """Returns whether the ledger was sealed. Then the status must name `absent`, and `--nothing-lost` must pass."""
     wait_until("election or seal", lambda: cluster.get_state() in ("ready", "degraded", "sealed"))
     status = cluster.run_operator_command(None, "cluster", "status").stdout
     if is_sealed := status.startswith("sealed"):
-        if f"Start or reconnect {absent.name} on its own disk" not in status:
-            raise RuntimeError(f"the status does not ask for {absent.name}: {status}")
+        is_silent = is_disconnected or absent.has_exited()
+        expected = f"Start or reconnect {absent.name} on its own disk" if is_silent else f"{absent.name} runs, but"
+        if expected not in status:
+            raise RuntimeError(f"the status lacks {expected!r}: {status}")
         cluster.run_operator_command(0, "recover", "--nothing-lost")
     return is_sealed
 

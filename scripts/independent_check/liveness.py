@@ -35,10 +35,10 @@ class LivenessFaults(Faults):
         with expect_liveness(self.cluster.history, name):
             time.sleep(FAULT_DURATION_S)
 
-    def expect_signing_after_restart(self, absent: Node, name: str) -> None:
+    def expect_signing_after_restart(self, absent: Node, name: str, is_disconnected: bool = False) -> None:
         """The limit on pauses applies from now, or from the operator's confirmation if the ledger asks for one."""
         start = time.monotonic()
-        if confirm_restarted_replicas(self.cluster, absent):
+        if confirm_restarted_replicas(self.cluster, absent, is_disconnected):
             start = time.monotonic()
         time.sleep(FAULT_DURATION_S)
         self.cluster.history.liveness_intervals.append(LivenessInterval(name, start, time.monotonic()))
@@ -69,7 +69,7 @@ class LivenessFaults(Faults):
         # A link that is cut from its start completes no handshake, and so carries nothing in either direction.
         time.sleep(0.25)
         self.cluster.relay.cut_links(lambda *pair: pair[pair_index] == name and all("ledger" in node for node in pair))
-        self.expect_signing_after_restart(leader, f"one-way links of {name}")
+        self.expect_signing_after_restart(leader, f"one-way links of {name}", is_disconnected=True)
         self.cluster.relay.heal_links()
 
     def restart_without_signers(self) -> None:
