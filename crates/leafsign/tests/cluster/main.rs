@@ -23,6 +23,7 @@ mod commands_limits;
 mod deploy_files;
 mod examples;
 mod faults;
+mod generations;
 mod ignored_input;
 mod key_limits;
 mod links;
