@@ -45,13 +45,17 @@ The product refuses that, because the heads lack a committed entry (S7). The mod
 ## What the simulator added
 
 The simulator runs the product under the same faults: a second cluster beside the old one, clones on copied stores, interrupted recoveries, later keys, and backups of any age.
-Its checker fails a run in which two generations lease one leaf, whatever else is exempt. Review and scripted runs found three bugs that the models could not have:
+Its checker fails a run in which two generations lease one leaf, whatever else is exempt. Review, scripts and seeds found four bugs that the models could not have:
 
 | bug | cause | test |
 |---|---|---|
 | A restore resumed below leased leaves. | A repeated recovery read the stores, the first run then signed, and the second one's claim replaced its records as if they were empty. The model's claim always kept the ceiling; `ClaimLowersCeiling` now shows why. | `late_claim_of_a_repeated_recovery_lowers_no_ceiling` |
 | A restore with intact stores needed a generation. | The code that finishes an interrupted move's fill was deleted with the forced moves. It is back, and takes no record of another generation for a placeholder. | `restores_with_intact_stores_between_retirement_and_fill` |
+| The same, in a move to one of the old stores. | That store gets no placeholder. If it held every head, nothing named the other retired records. A retired record now names its own set. | `restores_during_a_move_to_one_of_the_old_stores` |
 | The old cluster advised a further generation. | A signer's mark of a later generation is above every head, which looked like a rollback of the stores. | `mark_of_a_later_generation_stops_the_old_cluster_without_advising_another` |
+
+Three seeds reported a reuse within generation 0, each after several rollbacks of everything. That is the stated limit, but the checker had recorded only the branch of the last commit as lost.
+A snapshot can be on a branch that an earlier rollback has lost, so it now records every branch that the new history lacks (`exempts_a_rollback_to_a_branch_that_an_earlier_one_lost`).
 
 Without the lineage, a restore no longer detects an earlier unnoticed rollback once the stores' history has passed the lost positions. Those sequences are the `shows_limit_*` tests of `divergence.rs`, and their reuse stays within one generation.
 
