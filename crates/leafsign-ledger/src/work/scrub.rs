@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::applier::Applier;
 use super::jobs::{Job, JobOutput, JobQueueKind};
-use crate::storage::{ScrubCursor, StorageError, is_placeholder_frame};
+use crate::storage::{ScrubCursor, StorageError};
 
 impl Applier {
     /// Writes the index of the records that have no run, for a placeholder that its file does not cover.
@@ -73,14 +73,14 @@ impl Job {
             let archive = context.get_archive();
             // The state is not replaced while this lock is held, so the history is the peer's.
             let checkpoint_file = context.checkpoint_file.lock();
+            let mut is_copy_valid = false;
             if checkpoint_file.generation == generation {
                 let result = match is_verified {
                     true => archive.repair(offset, &records),
                     false => archive.repair_from_unverified(offset, &records),
                 };
                 match result {
-                    Ok(()) if is_placeholder_frame(&records) => {}
-                    Ok(()) => tracing::warn!(offset, "repaired the archive from a peer's copy"),
+                    Ok(()) => is_copy_valid = true,
                     Err(StorageError::InvalidArgument(cause)) => {
                         tracing::error!(offset, cause, "a peer's copy does not fit the archive")
                     }
@@ -89,6 +89,10 @@ impl Job {
             }
             drop(checkpoint_file);
             let damaged_offsets = archive.list_damage()?;
+            // The peer can have the same damage, or a placeholder.
+            if is_copy_valid && !damaged_offsets.contains(&offset) {
+                tracing::warn!(offset, "repaired the archive from a peer's copy");
+            }
             Ok(JobOutput::Scrubbed {
                 generation,
                 cursor,

@@ -194,7 +194,13 @@ impl ArchiveReader {
             let cause = format!("the received block at offset {block_offset} lacks its hash");
             return Err(StorageError::InvalidArgument(cause));
         }
-        segments.remove_suspects(offset..end);
+        // An accepted block can hold a damaged record, which stays a suspect so that it gets a placeholder.
+        for suspect in segments.list_suspects().into_iter().filter(|it| (offset..end).contains(it))
+        {
+            if repaired_count > 0 || segments.is_misplaced(suspect) {
+                segments.remove_suspects(suspect..suspect + 1);
+            }
+        }
         // The damage may continue.
         segments.add_suspect(damaged_offset.unwrap_or(end));
         self.catalog.record_repair();

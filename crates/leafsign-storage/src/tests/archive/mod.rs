@@ -422,7 +422,11 @@ proptest! {
                 let start = 70 + usize::from(u16::from_le_bytes([len[0], len[1]]));
                 payload.get(start..).is_some_and(|request_id| str::from_utf8(request_id).is_ok())
             }),
-            4 => leafsign_protocol::decode::<Option<([u8; 16], u64)>>(&payload).is_ok(),
+            4 => match leafsign_protocol::decode::<u32>(&payload) {
+                Ok(0 | 2) => true,
+                Ok(1) => leafsign_protocol::decode::<(u32, [u8; 16], u64)>(&payload).is_ok(),
+                _ => false,
+            },
             _ => false,
         };
         let results: Vec<bool> = parse_records_at(&frame, 0).map(|item| item.is_ok()).collect();

@@ -402,3 +402,17 @@ proptest! {
         replica.assert_intact();
     }
 }
+
+/// The scrub asks each peer for such a record, and then gives it a placeholder.
+#[test]
+fn keeps_listing_a_damaged_record_of_an_accepted_prefix_after_a_peer_s_equal_copy() {
+    let mut replica = Replica::new(SEGMENT_LEN);
+    assert!(replica.disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + RECORD_LEN + 20)));
+    replica.archive.install_hashes(replica.compute_hashes(), true).unwrap();
+    let reader = replica.archive.create_reader();
+    scrub_once(&reader);
+    assert_eq!(reader.list_damage().unwrap(), [RECORD_LEN].into());
+    let blocks = reader.read_block_copy(reader.get_block_layout(PREFIX_LEN), RECORD_LEN).unwrap();
+    reader.repair(0, &blocks).unwrap();
+    assert_eq!(reader.list_damage().unwrap(), [RECORD_LEN].into());
+}
