@@ -24,8 +24,8 @@ impl Replica {
         if sender.slot != from || from == self.config.slot || from.0 >= self.config.replica_count {
             return;
         }
-        // A replica whose clock is wrong is ignored, since the skip by time relies on the entries'
-        // times (S8). Data can be old from waiting in a link's queue, so it is also
+        // A replica whose clock is wrong is ignored, since tokens and calls expire by the entries'
+        // times. Data can be old from waiting in a link's queue, so it is also
         // accepted if its sender's last report had a correct time.
         let is_data = matches!(
             message,
