@@ -272,3 +272,17 @@ fn describe_failures(statuses: &[anyhow::Result<ReplicaStatus>]) -> String {
         .filter_map(|(slot, status)| status.as_ref().err().map(|error| format!("{slot}: {error}")));
     format!("no replica answers ({})", failures.collect::<Vec<_>>().join("; "))
 }
+
+/// Fails if a replica answers that cannot decode the requests of wire version 6.
+pub async fn check_releases(operator: &Operator) -> anyhow::Result<()> {
+    let mut statuses = operator.get_statuses().await.into_iter().flatten();
+    match statuses.find(|status| status.version.max_cluster_version < 5) {
+        Some(status) => anyhow::bail!(
+            "nothing was changed: {} runs release {}. Restart every replica on this release, and run the \
+             command again",
+            status.id.slot,
+            status.version.release
+        ),
+        None => Ok(()),
+    }
+}

@@ -13,11 +13,10 @@ use std::ops::Range;
 use leafsign_protocol::{decode, encode};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
 use super::LedgerState;
 use super::check::{ApplyError, CheckFailure, ensure};
-use super::decision::KeyIndex;
+use super::decision::{CertificateHash, HashedTrees, KeyIndex, TreeHashes};
 use super::ranges::RangeQueue;
 use super::records::{BlobKind, Records};
 use super::tree_blocks::TreeBlock;
@@ -25,12 +24,6 @@ use crate::storage::{ArchiveReader, StorageError};
 
 /// The most hashes in one [`HashedTrees`].
 pub const MAX_SUPPLIED_HASH_COUNT: usize = 1024;
-
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
-pub struct CertificateHash([u8; 32]);
-
-/// Hashes by tree index.
-pub type TreeHashes = Vec<(u32, CertificateHash)>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CertificateHashes {
@@ -42,17 +35,6 @@ pub struct CertificateHashes {
     supplied_offsets: RedBlackTreeMapSync<(KeyIndex, u32), u64>,
 }
 
-/// The hashes of all certificates of consecutive trees from before cluster version 5.
-///
-/// The leader hashes stored certificates, and signs nothing for this. So even a wrong hash releases no
-/// signature that the archive has not held.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HashedTrees {
-    pub key_index: KeyIndex,
-    pub tree_indexes: Range<u32>,
-    pub hashes: TreeHashes,
-}
-
 /// The copies of one certificate's hash.
 #[derive(Clone, Debug, Default)]
 pub struct HashLocation {
@@ -60,12 +42,6 @@ pub struct HashLocation {
     hash: Option<CertificateHash>,
     blocks: Vec<TreeBlock>,
     supplied_offset: Option<u64>,
-}
-
-impl CertificateHash {
-    pub fn from_certificate(certificate: &[u8]) -> Self {
-        Self(Sha256::digest(certificate).into())
-    }
 }
 
 impl HashLocation {

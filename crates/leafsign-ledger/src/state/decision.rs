@@ -15,8 +15,9 @@ use leafsign_protocol::{
     Refusal, SessionId, Slot, TeamId, TokenHash, decode, encode,
 };
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
-use super::sectors::SectorState;
+use super::sector_state::SectorState;
 use super::slice::TreeSlice;
 use super::version_4_recovery::{EpochRecord, Receipt};
 use crate::ReplicaError;
@@ -168,11 +169,11 @@ pub enum Decision {
     /// Gives a key of this entry its sectors, or places or accepts those of an older key.
     SetSectors(Vec<(KeyIndex, SectorState)>),
     /// Sets [`super::LedgerState::prefix_anchor`]. Since cluster version 5.
-    AnchorPrefix(super::PrefixAnchoring),
+    AnchorPrefix(PrefixAnchoring),
     /// Starts or ends the period in which the leader refuses new bindings without an entry.
     SetLedgerFull(bool),
     /// Since cluster version 5.
-    SupplyCertificateHashes(super::HashedTrees),
+    SupplyCertificateHashes(HashedTrees),
     /// Lets the keys that may have bindings in these ranges of the archive bind again. A retry of such a
     /// binding can then get a new leaf. Since cluster version 5.
     AcceptLostRecords {
@@ -532,5 +533,52 @@ impl SignItem {
                 (self.annotations, self.request_id) = Default::default()
             }
         }
+    }
+}
+
+/// Identifies the bytes that every replica must have in the prefix.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct PrefixAnchor {
+    /// The `BlockHashes::get_digest` of the prefix.
+    pub digest: [u8; 32],
+    /// Whether an operator has accepted that records may be missing from it.
+    pub is_accepted: bool,
+}
+
+/// A compare-and-swap of the anchor, so that a late copy has no effect.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct PrefixAnchoring {
+    pub replaced: Option<PrefixAnchor>,
+    pub digest: [u8; 32],
+    /// Why the prefix is not proven, if an operator accepts it.
+    pub accepted_failure: Option<String>,
+}
+
+impl PrefixAnchoring {
+    pub fn get_anchor(&self) -> PrefixAnchor {
+        PrefixAnchor { digest: self.digest, is_accepted: self.accepted_failure.is_some() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct CertificateHash([u8; 32]);
+
+/// Hashes by tree index.
+pub type TreeHashes = Vec<(u32, CertificateHash)>;
+
+/// The hashes of all certificates of consecutive trees from before cluster version 5.
+///
+/// The leader hashes stored certificates, and signs nothing for this. So even a wrong hash releases no
+/// signature that the archive has not held.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HashedTrees {
+    pub key_index: KeyIndex,
+    pub tree_indexes: Range<u32>,
+    pub hashes: TreeHashes,
+}
+
+impl CertificateHash {
+    pub fn from_certificate(certificate: &[u8]) -> Self {
+        Self(Sha256::digest(certificate).into())
     }
 }

@@ -18,7 +18,7 @@ use super::decision::{KeyPolicy, NewKey};
 use super::leaves::Leaves;
 use super::ranges::RangeSet;
 use super::rate::TokenBucket;
-use super::sectors::SectorState;
+use super::sector_state::SectorState;
 use super::slice::SliceLayout;
 use crate::reservations::RecordedKey;
 

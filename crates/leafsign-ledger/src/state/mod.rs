@@ -29,6 +29,7 @@ mod ranges;
 mod rate;
 mod records;
 mod revocations;
+mod sector_state;
 mod sectors;
 mod signing;
 mod slice;
@@ -53,15 +54,14 @@ use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
 pub use self::call_clock::CallClock;
-pub use self::certificate_hashes::{
-    CertificateHash, CertificateHashes, HashLocation, HashedTrees, TreeHashes,
-};
+pub use self::certificate_hashes::{CertificateHashes, HashLocation};
 pub use self::check::CheckFailure;
 pub use self::chunked_vec::ChunkedVec;
 pub use self::decision::{
-    AcceptedMark, AdminEvent, Answer, Batch, Change, Decision, EpochCause, EpochStart, KeyIndex,
-    KeyPolicy, NewKey, OperationKey, Origin, Restore, Seal, SignBatch, SignItem, StateDigest,
-    Suspension, TeamChange, TokenLogin, TreeUpload, Verdict,
+    AcceptedMark, AdminEvent, Answer, Batch, CertificateHash, Change, Decision, EpochCause,
+    EpochStart, HashedTrees, KeyIndex, KeyPolicy, NewKey, OperationKey, Origin, PrefixAnchor,
+    PrefixAnchoring, Restore, Seal, SignBatch, SignItem, StateDigest, Suspension, TeamChange,
+    TokenLogin, TreeHashes, TreeUpload, Verdict,
 };
 pub use self::effects::{Effects, Reply, SignedItem};
 pub use self::hashed_map::HashedMap;
@@ -73,12 +73,11 @@ pub use self::lookups::{AcceptedLosses, Lookup};
 pub use self::operations::Operations;
 #[cfg(feature = "simulation")]
 pub use self::prefix::DELAYS_ANCHORS;
-pub use self::prefix::{PrefixAnchor, PrefixAnchoring};
 pub use self::ranges::{RangeQueue, RangeSet};
 pub use self::rate::{MICROS_PER_SECOND, TeamRates, TokenBucket};
 pub use self::records::{BlobKind, Records};
 pub use self::revocations::LoggedRevocations;
-pub use self::sectors::SectorState;
+pub use self::sector_state::SectorState;
 pub use self::signing::create_audit_record;
 pub use self::slice::{SliceLayout, TreeSlice};
 pub use self::teams::{ADMIN_TEAM_ID, Team, Teams};

@@ -1,9 +1,8 @@
 //! What the state knows of the archive's unanchored prefix: its length, and one digest of the hashes
 //! of all its blocks (journal/archive-verification.md).
 
-use serde::{Deserialize, Serialize};
-
 use super::check::{ApplyError, CheckFailure, ensure};
+use super::decision::PrefixAnchoring;
 use super::records::Records;
 use super::{Key, KeyIndex, LedgerState};
 
@@ -12,30 +11,6 @@ thread_local! {
     /// Makes the states of this thread append without anchors until cluster version 5. No replica runs
     /// below version 4, so a simulation has no other way to fill a prefix.
     pub static DELAYS_ANCHORS: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
-}
-
-/// Identifies the bytes that every replica must have in the prefix.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
-pub struct PrefixAnchor {
-    /// The `BlockHashes::get_digest` of the prefix.
-    pub digest: [u8; 32],
-    /// Whether an operator has accepted that records may be missing from it.
-    pub is_accepted: bool,
-}
-
-/// A compare-and-swap of the anchor, so that a late copy has no effect.
-#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
-pub struct PrefixAnchoring {
-    pub replaced: Option<PrefixAnchor>,
-    pub digest: [u8; 32],
-    /// Why the prefix is not proven, if an operator accepts it.
-    pub accepted_failure: Option<String>,
-}
-
-impl PrefixAnchoring {
-    pub fn get_anchor(&self) -> PrefixAnchor {
-        PrefixAnchor { digest: self.digest, is_accepted: self.accepted_failure.is_some() }
-    }
 }
 
 impl LedgerState {

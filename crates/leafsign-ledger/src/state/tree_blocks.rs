@@ -9,9 +9,8 @@ use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
 use super::LedgerState;
-use super::certificate_hashes::TreeHashes;
 use super::check::{ApplyError, CheckFailure, ensure};
-use super::decision::KeyIndex;
+use super::decision::{KeyIndex, TreeHashes};
 use super::key::{Key, Tree};
 use super::records::{BlobKind, Records};
 use crate::storage::{ArchiveReader, MAX_BLOB_LEN, StorageError};

@@ -1,16 +1,13 @@
 //! Verifies and hashes the certificates from before cluster version 5. It signs nothing.
 
 use super::applier::Applier;
-use super::jobs::{Job, JobContext, JobOutput, JobQueueKind};
+use super::jobs::{Job, JobContext, JobOutput, JobQueueKind, TreeCursor};
 use super::stored_tree::StoredTree;
 use crate::ReplicaError;
 use crate::state::{CertificateHash, HashedTrees, KeyIndex, LedgerState, TreeHashes};
 
 /// Certificates per job. Each costs the verification of one signature, and one tree's summary.
 const MAX_JOB_TREE_COUNT: usize = 64;
-
-/// A key, and the index of one of its trees.
-pub type TreeCursor = (KeyIndex, u32);
 
 impl Applier {
     /// Hashes the next certificates that lack a hash, from `cursor` on.

@@ -12,11 +12,10 @@ use leafsign_protocol::signer::ReplicaMessage;
 use leafsign_protocol::{Address, ConnectionId, Mark, TreeId};
 use parking_lot::Mutex;
 
-use super::certificate_hashing::TreeCursor;
 use super::computed_summaries::ComputedSummaries;
 use super::tree_search::TreeSearches;
 use crate::ReplicaError;
-use crate::state::{HashedTrees, StateDigest};
+use crate::state::{HashedTrees, KeyIndex, StateDigest};
 use crate::storage::{ArchiveReader, FileSystem, ScrubCursor};
 use crate::vault::{GeneratedKey, KeyEncryptionKey, PartialKey};
 
@@ -268,3 +267,6 @@ impl JobContext {
         self.archive.lock().clone()
     }
 }
+
+/// A key, and the index of one of its trees.
+pub type TreeCursor = (KeyIndex, u32);

@@ -17,6 +17,7 @@ mod describe;
 mod jobs;
 mod log_writer;
 mod prefix;
+mod prefix_jobs;
 mod scrub;
 mod slice_reader;
 mod snapshot;
@@ -30,14 +31,13 @@ use leafsign_protocol::Mark;
 
 pub use self::applier::{Applier, ApplyOutput, ApplyTask, Read};
 pub use self::apply_queue::ApplyQueue;
-pub use self::certificate_hashing::TreeCursor;
 pub use self::describe::AdminQuery;
 pub use self::jobs::{
-    Caller, Job, JobContext, JobOutput, JobQueueKind, Metrics, StatusRecipient, Waiter,
+    Caller, Job, JobContext, JobOutput, JobQueueKind, Metrics, StatusRecipient, TreeCursor, Waiter,
 };
 pub use self::log_writer::{LogTask, LogWriter};
-pub use self::prefix::{PrefixCheck, PrefixResult, PrefixSummary, PrefixTask};
-pub use self::snapshot::{AppliedSummary, Snapshot};
+pub use self::prefix::{PrefixCheck, PrefixResult, PrefixTask};
+pub use self::snapshot::{AppliedSummary, PrefixSummary, Snapshot};
 use crate::ReplicaError;
 use crate::state::{Effects, Lookup, SignBatch};
 

@@ -8,7 +8,8 @@ use crate::ReplicaError;
 use crate::consensus::Members;
 use crate::migration::void::BindingScan;
 use crate::reservations::StorePlacement;
-use crate::state::{Header, Key, KeyIndex, LedgerState, MICROS_PER_SECOND, Sessions};
+use crate::state::{Header, Key, KeyIndex, LedgerState, MICROS_PER_SECOND, PrefixAnchor, Sessions};
+use crate::storage::{BlockLayout, InstalledHashes};
 
 /// Time constant of [`RateEstimate::get_leaves_per_hour`].
 const AVERAGING_US: u64 = 300 * MICROS_PER_SECOND;
@@ -33,7 +34,7 @@ pub struct AppliedSummary {
     pub placement: Option<Arc<StorePlacement>>,
     pub store_commands: Arc<crate::reservations::StoreCommandState>,
     /// `None` if the archive has no key from before cluster version 4.
-    pub prefix: Option<super::PrefixSummary>,
+    pub prefix: Option<PrefixSummary>,
     pub revocations: crate::state::LoggedRevocations,
     pub rates: KeyRates,
 }
@@ -123,4 +124,12 @@ impl RateEstimate {
     fn get_leaves_per_hour(&self) -> u64 {
         (self.decayed_count_micros * 3600).checked_div(self.decayed_duration_us).unwrap_or(0) as u64
     }
+}
+
+/// The applied state's prefix, if it needs a verification.
+#[derive(Clone, Debug)]
+pub struct PrefixSummary {
+    pub layout: BlockLayout,
+    pub anchor: Option<PrefixAnchor>,
+    pub installed: Option<InstalledHashes>,
 }

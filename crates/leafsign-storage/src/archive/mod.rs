@@ -13,6 +13,7 @@
 mod checksums;
 mod frame;
 mod index;
+mod index_check;
 mod migration;
 mod placeholder_repair;
 mod placeholders;
@@ -33,7 +34,7 @@ use self::checksums::Checksums;
 use self::frame::Anchor;
 pub use self::frame::{HistoryHash, get_whole_records_len};
 use self::index::{Catalog, RequestIndex};
-pub use self::index::{IndexCheck, IndexCheckStep};
+pub use self::index_check::{IndexCheck, IndexCheckStep};
 pub use self::prefix::{BlockHash, BlockHashes, BlockLayout, InstalledHashes, compute_block_hash};
 pub use self::reader::ArchiveReader;
 pub use self::record::{

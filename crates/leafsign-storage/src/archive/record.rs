@@ -1,6 +1,7 @@
 //! The records of the archive.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use compact_str::CompactString;
@@ -253,4 +254,10 @@ fn take_attribution(bytes: &mut &[u8]) -> Option<Attribution> {
     let len = bytes.try_get_u16_le().ok()?;
     let data = Bytes::copy_from_slice(bytes.split_off(..usize::from(len))?);
     Some(Attribution { credential_id, data })
+}
+
+#[derive(Clone, Eq, PartialEq, Serialize, Deserialize)]
+pub struct Placeholder {
+    pub range: Range<u64>,
+    pub requests: LostRequests,
 }

@@ -11,19 +11,11 @@ use super::fault_kinds::{Fault, Stop};
 use super::network::NodeId;
 use super::report::Violation;
 use super::settings::ARCHIVE_SEGMENT_LEN;
-use super::world::World;
+use super::world::{OverwrittenPiece, World};
 
 const SEGMENT_HEADER_LEN: u64 = 32;
 /// A repair can undo a part of a write, so the writes are remembered in pieces of this length.
 const PIECE_LEN: usize = 16;
-
-/// What a misdirected write has replaced.
-#[derive(Clone, Debug)]
-pub(super) struct OverwrittenPiece {
-    offset: u64,
-    original: Vec<u8>,
-    written: Vec<u8>,
-}
 
 impl World {
     /// Upgrades every replica at once, and returns when each has applied the raise that ends the prefix.

@@ -57,7 +57,7 @@ pub struct World {
     pub(super) may_have_lost_majority: bool,
     /// The errors with which replicas have exited.
     pub(super) exit_errors: Vec<(Slot, String)>,
-    pub(super) overwritten_pieces: Vec<super::prefix::OverwrittenPiece>,
+    pub(super) overwritten_pieces: Vec<OverwrittenPiece>,
     pub(super) trace_hasher: DefaultHasher,
 }
 
@@ -252,4 +252,12 @@ impl World {
         counters.insert("simulated_ms".into(), self.now_ms);
         Report { violation, counters, trace_digest: self.trace_hasher.finish() }
     }
+}
+
+/// What a misdirected write has replaced.
+#[derive(Clone, Debug)]
+pub(super) struct OverwrittenPiece {
+    pub offset: u64,
+    pub original: Vec<u8>,
+    pub written: Vec<u8>,
 }

@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use crate::commands::cluster::receipt::Receipt;
 use crate::commands::cluster::status::{ClusterStatus, State};
 use crate::files::get_parent_directory;
-use crate::operator::{Operator, OperatorOptions, expect_reply};
+use crate::operator::{Operator, OperatorOptions, check_releases, expect_reply};
 use crate::output::{format_table_with_header, print_result, quote_path, read_answer};
 use crate::secrets::generate_token;
 use crate::time::format_time;
@@ -297,20 +297,6 @@ async fn recover_restored(
 async fn check_highest_log(operator: &Operator, coordinator: Option<Slot>) -> anyhow::Result<()> {
     match ClusterStatus::collect(operator).await.describe_isolated_log(coordinator) {
         Some(advice) => bail!("nothing was restored: {advice}"),
-        None => Ok(()),
-    }
-}
-
-/// Fails if a replica answers that cannot decode the requests of wire version 6.
-pub async fn check_releases(operator: &Operator) -> anyhow::Result<()> {
-    let mut statuses = operator.get_statuses().await.into_iter().flatten();
-    match statuses.find(|status| status.version.max_cluster_version < 5) {
-        Some(status) => bail!(
-            "nothing was changed: {} runs release {}. Restart every replica on this release, and run the \
-             command again",
-            status.id.slot,
-            status.version.release
-        ),
         None => Ok(()),
     }
 }

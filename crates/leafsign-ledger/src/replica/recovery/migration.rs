@@ -1,26 +1,17 @@
 //! Whether intact disks below cluster version 4 can go on, and what their migration skips (M2, M4).
 
-use leafsign_protocol::operator::{FormerStoreUrls, KeyLoss, RecoveryPlan};
+use leafsign_protocol::operator::{KeyLoss, RecoveryPlan};
 use leafsign_protocol::{Appended, ReplicaId};
 
 use super::lost_history::find_lost_mark;
 use super::missing_keys::{create_freeze, list_seed_sharing_keys};
-use super::plan::{Draft, Plan, PlanInput, RecoveryError, SECTORS_VERSION};
+use super::plan::{Draft, MigrationRequest, Plan, PlanInput, RecoveryError, SECTORS_VERSION};
 use super::report::{ClusterReport, HeadsAssessment};
 use super::restore::{check_key_losses, check_replicas, check_restorable};
 use crate::consensus::is_majority;
 use crate::replica::seal_cause::SealCause;
 use crate::reservations::{Record, compute_store_ids};
 use crate::state::{CeilingId, Decision, EpochCause, Key};
-
-/// The options of `recover --nothing-lost` that only a migration reads. They mean what they do in a restore.
-#[derive(Clone, Debug, Default)]
-pub struct MigrationRequest {
-    pub take_over: bool,
-    pub accepted_key_losses: Vec<String>,
-    pub abandoned_replicas: Vec<String>,
-    pub former_stores: FormerStoreUrls,
-}
 
 /// Returns the epoch that continues the whole log, at a cluster version that this release runs.
 pub fn plan_migration(

@@ -19,6 +19,7 @@ mod missing_keys;
 mod plan;
 #[cfg(test)]
 mod plan_tests;
+mod planner;
 mod report;
 mod restore;
 mod store_checks;
@@ -27,6 +28,5 @@ pub use self::catch_up::{CatchUp, CatchUpEvent};
 pub use self::cold_start::{ColdStart, ColdStartContext, ColdStartEvent, NewEpoch};
 pub use self::diagnosis::{Diagnosis, DiagnosisTracker, GroupView};
 pub use self::gate::{CampaignGate, ClockGap};
-pub use self::migration::MigrationRequest;
-pub use self::plan::Recovery;
+pub use self::plan::{MigrationRequest, Recovery};
 pub use self::report::{HeadsAssessment, NodeReport};

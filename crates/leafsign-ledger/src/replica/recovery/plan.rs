@@ -2,16 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use leafsign_protocol::operator::{OperatorId, RecoveryPlan, RestoreRequest, StoresAssertion};
+use leafsign_protocol::operator::{
+    FormerStoreUrls, OperatorId, RecoveryPlan, RestoreRequest, StoresAssertion,
+};
 use leafsign_protocol::{Epoch, MAX_GENERATION, Slot, TokenHash, encode};
 
-use super::bootstrap::plan_bootstrap;
-use super::generation::verify_new_generation;
 use super::kept_history::KeptHistory;
-use super::migration::{MigrationRequest, plan_migration};
 use super::report::ClusterReport;
-use super::restore::{check_restorable, plan_restore};
-use super::store_checks::verify_stores;
 use crate::ReplicaConfig;
 use crate::replica::seal_cause::{STORES_LOST, SealCause};
 use crate::reservations::{Record, RecordFormat, StorePlacement};
@@ -199,22 +196,6 @@ impl Recovery {
     }
 }
 
-/// Returns the start of `input.epoch` after the entries in `input.kept`.
-pub fn plan_recovery(input: PlanInput<'_>, recovery: &Recovery) -> Result<Plan, RecoveryError> {
-    match recovery {
-        Recovery::Bootstrap { admin_token_hash } => plan_bootstrap(input, *admin_token_hash),
-        Recovery::Migration(request) => plan_migration(input, request),
-        Recovery::Restore { request, is_dry_run, certificate } => {
-            check_restorable(input)?;
-            let limits = match request.stores {
-                StoresAssertion::Lost => verify_new_generation(input, request.generation.0)?,
-                assertion => verify_stores(input, assertion)?,
-            };
-            plan_restore(input, limits, request, certificate, *is_dry_run)
-        }
-    }
-}
-
 /// Returns an epoch above every known one. Only the operator's number or the records give a restore its
 /// generation; its plan is refused if anything else shows a later one.
 ///
@@ -306,4 +287,13 @@ impl Draft {
         }
         Ok(Plan { decisions, version, description, record, creates_records, needs_all_stores })
     }
+}
+
+/// The options of `recover --nothing-lost` that only a migration reads. They mean what they do in a restore.
+#[derive(Clone, Debug, Default)]
+pub struct MigrationRequest {
+    pub take_over: bool,
+    pub accepted_key_losses: Vec<String>,
+    pub abandoned_replicas: Vec<String>,
+    pub former_stores: FormerStoreUrls,
 }

@@ -6,7 +6,8 @@ use leafsign_protocol::operator::{RestoreRequest, StoresAssertion};
 use leafsign_protocol::{Appended, Epoch, Mark, ReplicaId, Sectors, Slot};
 
 use super::kept_history::KeptHistory;
-use super::plan::{Plan, PlanInput, Recovery, RecoveryError, choose_epoch, plan_recovery};
+use super::plan::{Plan, PlanInput, Recovery, RecoveryError, choose_epoch};
+use super::planner::plan_recovery;
 use super::report::{ClusterReport, NodeReport, StoresReport};
 use crate::replica::messages::{DiskReport, ObservedMarks};
 use crate::replica::seal_cause::{Loss, SealCause};

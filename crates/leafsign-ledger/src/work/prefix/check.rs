@@ -12,9 +12,9 @@ use leafsign_protocol::audit::AuditHead;
 
 use super::trees::TreeCursor;
 use super::{PrefixResult, PrefixTask};
-use crate::ReplicaError;
 use crate::storage::{ArchiveReader, BlockHashes, StorageError, parse_records_at};
-use crate::work::{JobContext, Snapshot};
+use crate::work::Snapshot;
+use crate::{KeyEncryptionKey, ReplicaError};
 
 #[derive(Clone, Debug)]
 pub struct PrefixCheck {
@@ -38,14 +38,15 @@ impl PrefixCheck {
         Self { snapshot, hashes, substitutes, offset: 0, audit_head, trees }
     }
 
-    pub(super) fn run_step(
+    pub fn run_step(
         mut self: Box<Self>,
-        context: &JobContext,
+        archive: &ArchiveReader,
+        vault: &KeyEncryptionKey,
         step_len: u64,
     ) -> Result<PrefixResult, ReplicaError> {
-        let (archive, digest) = (context.get_archive(), self.hashes.get_digest());
+        let digest = self.hashes.get_digest();
         let prefix_len = self.hashes.get_layout().get_prefix_len();
-        let verdict = match self.check_next_part(context, &archive, step_len) {
+        let verdict = match self.check_next_part(archive, vault, step_len) {
             Ok(None) => return Ok(PrefixResult::Continues(PrefixTask::Check(self))),
             Ok(Some(verdict)) => verdict,
             Err(ReplicaError::Storage(error)) => match *error {
@@ -71,8 +72,8 @@ impl PrefixCheck {
     /// Returns the verdict once there is one.
     fn check_next_part(
         &mut self,
-        context: &JobContext,
         archive: &ArchiveReader,
+        vault: &KeyEncryptionKey,
         step_len: u64,
     ) -> Result<Option<Result<(), String>>, ReplicaError> {
         let create_view = || archive.create_view(self.hashes.clone(), self.substitutes.clone());
@@ -100,8 +101,7 @@ impl PrefixCheck {
             return Ok(Some(Err(cause)));
         }
         let view = create_view();
-        let is_finished =
-            self.trees.verify_next_trees(state, &view, &context.key_encryption_key, step_len)?;
+        let is_finished = self.trees.verify_next_trees(state, &view, vault, step_len)?;
         Ok(is_finished.then_some(Ok(())))
     }
 }

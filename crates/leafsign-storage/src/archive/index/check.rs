@@ -6,9 +6,9 @@ use std::fmt;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use super::builder::ChunkEntries;
-use super::terms::{END_TERM, Entry, Table, TermHasher, ZONE_LEN, mix_bits};
-use super::{RequestIndex, Run};
+use super::index::builder::ChunkEntries;
+use super::index::terms::{END_TERM, Entry, Table, TermHasher, ZONE_LEN, mix_bits};
+use super::index::{RequestIndex, Run};
 use crate::archive::prefix::InstalledHashes;
 use crate::{Archive, ArchiveReader, Record, Result, StorageError};
 

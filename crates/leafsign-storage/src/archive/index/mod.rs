@@ -5,9 +5,8 @@
 //! indexes as a run, and others merge runs. A run has one filter per key, so a new request almost
 //! never needs the disk. Every candidate is compared with its record, so answers are exact.
 
-mod builder;
+pub(super) mod builder;
 mod catalog;
-mod check;
 mod filter;
 mod memory;
 mod memtable;
@@ -32,16 +31,15 @@ use foldhash::HashMap;
 
 pub use self::catalog::Catalog;
 use self::catalog::TaskKind;
-pub use self::check::{IndexCheck, IndexCheckStep};
 use self::filter::Filter;
 use self::memtable::Memtable;
 use self::offset_cache::OffsetCache;
-pub use self::placeholders::Placeholder;
 use self::placeholders::{PlaceholderIndex, read_repaired_binding};
 use self::recent::{CHUNKS_PER_GENERATION, RecentFilter};
 pub use self::run::{Run, parse_file_name, remove_other_files};
 pub use self::tail::TailIndex;
 use self::terms::{END_TERM, Request, Table, TermHasher, ZONE_LEN, mix_bits};
+pub use super::record::Placeholder;
 use super::record::{BindingRecord, Record, parse_records_at};
 use super::segments::PLACEHOLDER_DETAIL;
 use super::writer::{Writer, start_thread};

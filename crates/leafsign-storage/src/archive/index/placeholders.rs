@@ -5,19 +5,12 @@ use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 
 use foldhash::HashMap;
-use serde::{Deserialize, Serialize};
 
 use super::terms::{Request, TermHasher, mix_bits};
 use super::{Catalog, get_request};
 use crate::Result;
-use crate::archive::record::{BindingRecord, LostRequests, Record, RequestHash};
+use crate::archive::record::{BindingRecord, LostRequests, Placeholder, Record, RequestHash};
 use crate::archive::segments::{PLACEHOLDER_DETAIL, Segments};
-
-#[derive(Clone, Eq, PartialEq, Serialize, Deserialize)]
-pub struct Placeholder {
-    pub range: Range<u64>,
-    pub requests: LostRequests,
-}
 
 #[derive(Default)]
 pub struct PlaceholderIndex {

@@ -88,7 +88,7 @@ pub async fn run_declare_destroyed(
 ) -> anyhow::Result<()> {
     let url = StoreUrl::parse(&args.url)?.to_string();
     let operator = args.operator.connect().await?;
-    crate::commands::recover::check_releases(&operator).await?;
+    crate::operator::check_releases(&operator).await?;
     operator.call_cluster(|| OperatorRequest::DeclareStoreDestroyed { url: url.clone() }).await?;
     let document = serde_json::json!({ "destroyed_store": url });
     print_result(options, &document, |_| format!("The ledger no longer waits for {url}."))?;
