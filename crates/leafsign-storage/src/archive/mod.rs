@@ -10,6 +10,7 @@
 //! | `reader`, `search`, `scrub` | reads beside the appends |
 //! | `placeholders`, `placeholder_repair` | what stands in for records that no peer supplies |
 
+mod block_hashes;
 mod checksums;
 mod frame;
 mod index;
@@ -30,12 +31,14 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+pub use self::block_hashes::{
+    BlockHash, BlockHashes, BlockLayout, InstalledHashes, compute_block_hash,
+};
 use self::checksums::Checksums;
 use self::frame::Anchor;
 pub use self::frame::{HistoryHash, get_whole_records_len};
 use self::index::{Catalog, RequestIndex};
 pub use self::index_check::{IndexCheck, IndexCheckStep};
-pub use self::prefix::{BlockHash, BlockHashes, BlockLayout, InstalledHashes, compute_block_hash};
 pub use self::reader::ArchiveReader;
 pub use self::record::{
     Attribution, BindingRecord, EVENT_BLOB_KIND, LostRequests, MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN,
@@ -92,7 +95,7 @@ impl Archive {
 
     pub fn is_own_file(name: &str) -> bool {
         [migration::FILE_NAME, migration::INDEX_FILE_NAME, index::tail::FILE_NAME].contains(&name)
-            || [checksums::FILE_NAME, prefix::FILE_NAME].contains(&name)
+            || [checksums::FILE_NAME, block_hashes::FILE_NAME].contains(&name)
             || segments::parse_file_name(name).is_some()
             || index::parse_file_name(name).is_some()
     }

@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 
+use super::block_hashes::{self, InstalledHashes};
 use super::frame::{Frame, FrameError, HEADER_LEN, get_frame_len};
-use super::prefix::{self, InstalledHashes};
 use super::record::{
     Record, describe_damage, has_placeholder, parse_records_at, verify_received_records,
 };
@@ -290,7 +290,7 @@ impl Segments {
         self.set_flushed_len(len);
         if len < self.get_hashed_len().max(1) {
             self.set_installed_hashes(None);
-            self.file_system.remove_file(prefix::FILE_NAME)?;
+            self.file_system.remove_file(block_hashes::FILE_NAME)?;
         }
         self.remove_suspects(0..u64::MAX);
         self.remove_overlays(len..u64::MAX);

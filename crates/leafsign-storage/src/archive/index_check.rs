@@ -6,10 +6,10 @@ use std::fmt;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use super::block_hashes::InstalledHashes;
 use super::index::builder::ChunkEntries;
 use super::index::terms::{END_TERM, Entry, Table, TermHasher, ZONE_LEN, mix_bits};
 use super::index::{RequestIndex, Run};
-use crate::archive::prefix::InstalledHashes;
 use crate::{Archive, ArchiveReader, Record, Result, StorageError};
 
 /// The position of the comparison.

@@ -116,6 +116,19 @@ pub fn compute_block_hash(index: u64, block: &[u8]) -> BlockHash {
     *digest.first_chunk().expect("a digest has 32 bytes")
 }
 
+pub const FILE_NAME: &str = "archive-block-hashes";
+
+/// The hashes that reads are compared with.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct InstalledHashes {
+    pub hashes: BlockHashes,
+    /// Whether an operator has accepted the prefix without a proof. A block that lacks its hash may
+    /// then be the intact one, so a repair keeps it in a file.
+    pub is_accepted: bool,
+    /// Whether the indexes list exactly the records of these blocks.
+    pub is_index_verified: bool,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

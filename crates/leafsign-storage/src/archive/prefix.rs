@@ -4,8 +4,6 @@
 //! The ledger verifies the prefix once, and then installs a hash per block. From then on, a block
 //! that lacks its hash reads like a bad sector, and a repair writes only blocks that have theirs.
 
-mod hashes;
-
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,7 +12,7 @@ use bytes::Bytes;
 use leafsign_protocol::{decode, encode};
 use serde::{Deserialize, Serialize};
 
-pub use self::hashes::{BlockHash, BlockHashes, BlockLayout, compute_block_hash};
+use super::block_hashes::{BlockHashes, BlockLayout, FILE_NAME, InstalledHashes};
 use super::checksums::Checksums;
 use super::index::Catalog;
 use super::record::MAX_COPY_LEN;
@@ -23,21 +21,9 @@ use super::{Archive, ArchiveReader};
 use crate::error::ensure_argument;
 use crate::{Result, StorageError, read_document, write_document};
 
-pub const FILE_NAME: &str = "archive-block-hashes";
 const FORMAT_VERSION: u32 = 1;
 /// Starts the name of a block that a repair has replaced with one of an accepted prefix.
 const REPLACED_BLOCK_PREFIX: &str = "replaced-block-";
-
-/// The hashes that reads are compared with.
-#[derive(Clone, Debug, Eq, PartialEq)]
-pub struct InstalledHashes {
-    pub hashes: BlockHashes,
-    /// Whether an operator has accepted the prefix without a proof. A block that lacks its hash may
-    /// then be the intact one, so a repair keeps it in a file.
-    pub is_accepted: bool,
-    /// Whether the indexes list exactly the records of these blocks.
-    pub is_index_verified: bool,
-}
 
 #[derive(Serialize, Deserialize)]
 struct HashesFile {
