@@ -13,7 +13,12 @@ Each entry records one design decision: the problem, the options with their numb
 - [Reservations outside the cluster](reservations.md). **Replaced** by [heads](heads.md), except the ceilings.
 - [Cold start on an unmodified Raft library](cold-start.md). **Replaced** by [an own core](consensus.md) and [heads](heads.md).
 - [Operating a ledger with reservation stores](recovery-operations.md). Its move and its `--nothing-lost` are **replaced** by [heads](heads.md).
-- [Upgrades](upgrades.md): wire and cluster versions.
+- [Generations](generations.md): disjoint leaves for each recovery without the stores.
+- [Marks that no signer can invent](authenticated-marks.md).
+- [A clock for calls that never goes back](call-clock.md).
+- [One protocol version in the running ledger](single-version.md).
+- [One migration for older data](migration.md).
+- [Upgrades](upgrades.md): wire and cluster versions. Operation below cluster version 4 is **replaced** by the two entries above.
 
 ## Consensus and the ledger
 
@@ -37,6 +42,10 @@ Each entry records one design decision: the problem, the options with their numb
 - [Reservation store backends](store-backends.md).
 - [PostgreSQL as a store](postgres-store.md).
 - [Faults between a replica and its stores](store-faults.md).
+- [Verifying an old archive once](archive-verification.md).
+- [Computing a lost certificate again](lost-certificates.md).
+- [Passing a record that is lost with its index](lost-indexes.md).
+- [Accepting what psql accepts](libpq-compatibility.md).
 - [Backups that can be trusted](backups.md).
 
 ## Links
@@ -69,11 +78,15 @@ Each entry records one design decision: the problem, the options with their numb
 - [Interfaces](interfaces.md): each way of calling the service, against its floor.
 - [Who signed, and who may sign](access.md).
 - [Devices](devices.md): runs with real verifiers.
+- [The client-only build, Python, and certificates](client-packages.md).
+- [What a sealed ledger advises](seal-advice.md).
 - [Running nodes](node-operations.md): replacement, revocation and the allocator.
 - [Revocations that survive a restored authority](revocations.md).
 
 ## Checks and reviews
 
+- [The models of the generations](generations-model.md).
+- [Generations on real processes](generations-check.md).
 - [Model checking heads](heads-model.md).
 - [Model checking the ledger's protocols](model.md). Four of its seven models are **replaced** by [those of heads](heads-model.md).
 - [Simulating the production code](simulator.md).
@@ -111,7 +124,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Ordinary network trouble stopped signing](bug-connection-failures.md).
 - [A signer with a snapshot's clock accepted expired ID tokens](bug-expired-id-token.md).
 - [An expired token signed again after a leader change](bug-expired-token-revives.md).
-- [A forced move left valid records behind](bug-forced-move-leaves-records.md).
+- [A forced move left valid records behind](bug-forced-move-leaves-records.md). **Replaced** by [generations](generations.md).
 - [`cluster init` shipped another cluster's key-encryption key](bug-foreign-key-encryption-key.md).
 - [A frozen key answered 503 while the disks were slow](bug-frozen-key-unavailable.md).
 - [A gateway's success counted as a signer's](bug-gateway-success.md).
@@ -124,13 +137,13 @@ Each entry records one design decision: the problem, the options with their numb
 - [One signer behind a load balancer failed a call](bug-load-balancers.md).
 - [Proxy variables that work in curl failed in the client](bug-proxy-variables.md).
 - [An RSA-PSS key made a PostgreSQL store unavailable without a cause](bug-postgres-rsa-pss.md).
-- [Valid records in the wrong place hid bindings](bug-misplaced-records.md).
+- [Valid records in the wrong place hid bindings](bug-misplaced-records.md). **Replaced** by [one verification](archive-verification.md).
 - [MinIO lost acknowledged writes in a power loss](bug-minio-loses-writes.md).
 - [A move to a second URL of one store never ended](bug-move-to-one-store-twice.md).
 - [An older build discarded every replica's data](bug-older-build-discards-data.md).
 - [Operator commands reported the wrong outcome, or could not be repeated](bug-operator-commands-wrong-outcome.md).
 - [Output files were empty after a power loss](bug-output-lost-in-power-loss.md).
-- [The ledger had proof of a lost history, and reused its leaves](bug-proven-lost-history.md).
+- [The ledger had proof of a lost history, and reused its leaves](bug-proven-lost-history.md). **Replaced** by [generations](generations.md).
 - [A quoted request ID found the wrong binding](bug-quoted-request-id.md).
 - [Each new leader refilled the teams' rate limits](bug-rate-limit-refilled.md).
 - [A record that no replica had stopped catch-ups and restores](bug-record-lost-everywhere.md).
@@ -139,6 +152,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [A refill, a restore or a move did not end](bug-recovery-does-not-end.md).
 - [The status and the runbooks misled the operator](bug-runbook-deviations.md).
 - [An older build reported healthy archives as damaged](bug-older-build-reports-damage.md).
+- [Refused requests grew a full ledger](bug-full-ledger-grows.md).
+- [A stalled upload delayed the later files of `sign`](bug-stalled-upload.md).
+- [Two stores that exchanged addresses sealed the ledger](bug-wrong-store-answers.md).
 - [Faults stalled the upgrade from 0.2.0](bug-stalled-upgrade.md).
 - [A reverted signer confirmed changes that were not applied](bug-repeated-operation-id.md).
 - [A reverted VM repeated master seeds and token secrets](bug-repeated-seeds-and-secrets.md).
