@@ -176,6 +176,18 @@ impl Replica {
         self.route_scrub_event(event, actions);
     }
 
+    /// The applied state can have version 4 only because a lost record blocks the entries before the raise.
+    pub(super) fn is_version_5_committed(&self) -> bool {
+        let (log, commit_count) = (self.raft.get_log(), self.raft.get_commit_count());
+        let entries = log.iter_from(self.summary.get_applied_count());
+        let mut committed = entries.take_while(|entry| entry.mark.position.index < commit_count);
+        // A batch starts with its version.
+        self.summary.header.has_version_5()
+            || committed.any(|entry| {
+                leafsign_protocol::decode::<u32>(entry.get_payload()).is_ok_and(|it| it >= 5)
+            })
+    }
+
     pub(super) fn is_ledger_full(&self) -> bool {
         let peers = self.peers.list_statuses(self.now.monotonic).map(|status| status.is_disk_full);
         is_ledger_full(peers.chain([self.disk_monitor.is_full()]), self.config.replica_count)
@@ -192,10 +204,8 @@ impl Replica {
                 let sources = self.peers.list_repair_sources(self.now.monotonic);
                 let lost_offsets = self.scrub.list_lost_offsets(&sources);
                 // Release 0.4.0 cannot decode the placeholder that such a record gets.
-                let unindexed_offset = self
-                    .scrub
-                    .get_unindexed_offset()
-                    .filter(|_| self.summary.header.has_version_5());
+                let unindexed_offset =
+                    self.scrub.get_unindexed_offset().filter(|_| self.is_version_5_committed());
                 Job::scrub_archive(
                     self.summary.generation,
                     cursor,

@@ -176,3 +176,21 @@ fn restore_record(world: &mut World, slot: Slot, request: &Request) {
     damaged_id[0] ^= 1;
     assert!(world.damage_text(slot, "archive-0", str::from_utf8(&damaged_id).unwrap()).unwrap());
 }
+
+/// The checkpoint has version 4, and a binding that needs the lost record precedes the raise.
+#[test]
+fn replays_the_raise_to_version_5_past_a_record_that_is_lost_with_its_index() {
+    assert_passes(&Settings { first_version: 4, ..create_settings() }, |world| {
+        let [lost] = sign_requests(world)?;
+        take_backup(world)?;
+        let replayed = world.create_sign_request(MAIN_KEY);
+        assert_signed(world, &replayed)?;
+        for slot in world.list_slots() {
+            world.inject_fault(Fault::InstallBuild { slot, build: Build::default() });
+        }
+        let is_raised = |world: &World| world.list_statuses().any(|it| it.cluster_version == 5);
+        assert!(world.run_until(5000, is_raised)?);
+        lose_record_and_index(world, &world.list_slots(), &lost)?;
+        assert_old_key_waits(world, &[lost, replayed])
+    });
+}
