@@ -70,7 +70,7 @@ def run_return_to_first_release(cluster: Cluster, binary: Path) -> None:
         sign_requests()
     with record_step(history, "0.1.0 restores its disks, and signs"):
         cluster.kill_nodes(cluster.nodes)
-        history.add_restore(time.monotonic(), disks.time, False, True)
+        history.add_restore(time.monotonic(), disks.time, False)
         restore_disks(cluster.nodes, disks)
         start_release(first_binary)
         cluster.wait_until_sealed()
