@@ -71,7 +71,7 @@ struct Verdict {
     valid: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     leaf_index: Option<KeyLeafIndex>,
-    /// Counted from the generation that created the key.
+    /// A lower bound: it is counted from the generation that created the key.
     #[serde(skip_serializing_if = "Option::is_none")]
     generation: Option<u8>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -289,7 +289,7 @@ fn report_results(
             eprintln!("error: {file}: {}", error.trim_start_matches(&format!("{file}: ")));
             failure_count += 1;
         } else if let Some(generation @ 1..) = verdict.generation {
-            text += &format!("{file}: valid signature, generation {generation}\n");
+            text += &format!("{file}: valid signature, generation {generation} or later\n");
         } else {
             text += &format!("{file}: valid signature\n");
         }

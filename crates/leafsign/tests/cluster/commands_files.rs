@@ -353,6 +353,6 @@ fn verify_reports_the_generation_of_the_leaf() {
     assert_eq!(fixture.run_json(&format!("{verify} 12"))["generation"], 0);
     assert_eq!(
         fixture.run_shell(&format!("leafsign {verify} --recovery-leaves 24 7 8")),
-        "7: valid signature\n8: valid signature, generation 1\n"
+        "7: valid signature\n8: valid signature, generation 1 or later\n"
     );
 }

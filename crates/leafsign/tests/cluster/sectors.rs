@@ -47,7 +47,7 @@ fn key_create_sets_recovery_leaves_aside_and_never_signs_with_them() {
 
     fixture.run_json("key create small --params h5w4 --recovery-leaves 30");
     assert_eq!(["a", "b"].map(|message| sign_message(&fixture, "small", message)), [0, 1]);
-    fixture.assert_failure("echo c > c; leafsign sign --key small c", 1, "exhausted");
+    fixture.assert_failure("echo c > c; leafsign sign --key small c", 1, "(HTTP 410)");
     assert_eq!(get_counters(&fixture, "small"), json!([2, 0, 30, 0, 30]));
     let text = fixture.run_shell("leafsign key status small");
     assert!(text.contains("30 (93.7%) for later generations") && text.contains("rr]"), "{text}");
@@ -115,7 +115,7 @@ fn each_generation_signs_in_its_own_sector_and_its_number_is_not_accepted_again(
 
 #[test]
 fn each_removed_option_names_its_replacement() {
-    let fixture = Fixture::new(create_builder().create_files());
+    let fixture = Fixture::new(create_builder().start());
     for arguments in [
         "recover --restored --stores-lost",
         "recover --restored --stores-lost --receipt receipt.json",

@@ -102,3 +102,23 @@ fn old_output_directory_revokes_a_later_operator_and_its_admin_token() {
     fixture.run("key list");
     fixture.run("cluster status --operator-config old/operator.toml");
 }
+
+#[test]
+fn status_warns_until_a_backup_has_the_sectors() {
+    let fixture = Fixture::extract("0.4.0", "killed");
+    let _dev = fixture.start_dev("--nothing-lost", "ready");
+    let wait_for_warning = |text: &str, is_expected: bool| {
+        wait_until(&format!("the status has {text:?}: {is_expected}"), || {
+            let output = fixture.create_command("cluster status").output().unwrap();
+            let status = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            (status.starts_with("ready") && status.contains(text) == is_expected).then_some(())
+        })
+    };
+    wait_for_warning("would end those keys. Take a backup", true);
+    // A backup can precede the acceptance of the sectors, and then does not end the warning.
+    wait_until("a backup has the sectors", || {
+        fixture.run("cluster backup --output-directory new");
+        (!fixture.run("cluster status").contains("no backup has the sectors")).then_some(())
+    });
+    wait_for_warning("no backup has the sectors", false);
+}
