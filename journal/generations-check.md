@@ -47,7 +47,7 @@ Each has keys of one and two levels.
 
 ## Runs of the independent check
 
-Development builds of the last hour before 0.5.0, on a shared machine with 32 cores. Each scenario ran once with seed 1, and had no finding.
+Development builds of 0.5.0, on a shared machine with 32 cores. Each scenario ran once with seed 1, and had no finding.
 
 | scenario | distinct signatures |
 |---|---|
@@ -62,4 +62,4 @@ Development builds of the last hour before 0.5.0, on a shared machine with 32 co
 | `criu`: 16 clones and reverts | 99,974 |
 | `dev-a`, `three-a`, `three-b`, `short` | 6,952, 7,150, 6,561, 3,865 |
 
-`changes` passed, and `control` reported its 100 reused leaves. In `stores-lost` the small keys run out of generations, so 19,646 of its 63,532 attempts got 410.
+`stores-lost`, `key-losses` and `interface` passed with seed 2 on a later build. `changes` passed, and `control` reported its 100 reused leaves. In `stores-lost` the small keys run out of generations, so 19,646 of its 63,532 attempts got 410.

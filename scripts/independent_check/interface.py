@@ -167,11 +167,15 @@ class Interface:
         self.expect_reply("400 invalid_request", "POST /v1/keys/plain/sign-batch", admin, {"requests": entries})
         self.expect_equal("spent after truncated and oversized requests", self.get_spent("plain"), spent)
 
+        self.client.create_key("undivided", params="h5w2/h5w2", recovery_leaves=0)
         self.client.create_key("small", params="h5w2/h5w2")
-        requests = [Request("admin", "small", f"r{index}", b"%d" % index) for index in range(1100)]
-        statuses = [a.status for a in self.client.sign_batch("signer-0", admin, requests[:1000])]
-        statuses += [self.client.sign_request(self.client.choose_signer(), admin, r).status for r in requests[1000:]]
-        self.expect_equal("statuses up to exhaustion", statuses, [200] * 1024 + [410] * 76)
+        for key, leaf_count in (("undivided", 1024), ("small", 896)):
+            requests = [Request("admin", key, f"r{index}", b"%d" % index) for index in range(leaf_count + 76)]
+            statuses = [a.status for a in self.client.sign_batch("signer-0", admin, requests[:-100])]
+            statuses += [
+                self.client.sign_request(self.client.choose_signer(), admin, r).status for r in requests[-100:]
+            ]
+            self.expect_equal(f"statuses of {key} up to exhaustion", statuses, [200] * leaf_count + [410] * 76)
         self.expect_signing("200", admin, requests[0])
         self.expect_equal(
             "state", self.expect_reply("200", "GET /v1/keys/small", admin).parse_json()["state"], "exhausted"
