@@ -57,7 +57,7 @@ Development builds of 0.5.0, on a shared machine with 32 cores. Each scenario ra
 | `restores` | 15,570 |
 | `take-over` | 4,756 |
 | `stores` | 22,205 |
-| `moves-stalled` | 23,504 |
+| `moves-a`, `moves-b`, `moves-stalled`, `moves-take-over` | 8,296, 7,219, 23,504, 13,830 |
 | `liveness-3` | 16,484 |
 | `criu`: 16 clones and reverts | 99,974 |
 | `dev-a`, `three-a`, `three-b`, `short` | 6,952, 7,150, 6,561, 3,865 |
