@@ -62,6 +62,8 @@ The first reply on a connection already carried the revocations in 0.4.0, so the
 The rule alone was not enough. TLS took new revocations from a thread that polls, and a connection noticed them at its own next poll. The reply that completed the majority would have made the signer use the revoked replica until then.
 So the signer now closes that link, and drops its frames, before it counts the reply.
 
+A reply counts even if the signer otherwise ignores that replica for its clock. Without that, a signer did not start with one replica down and another's clock 14 s behind its own, although that of 0.4.0 did.
+
 **Cost.** A session opens after the round trip to the second nearest replica instead of the nearest. A signer that reaches only one replica does not start to serve, although that replica may have a majority.
 
 **What remains.** A running signer that reaches only the revoked replica keeps using it. A replica on an old disk counts, although it may lack the revocation.

@@ -17,6 +17,10 @@ impl Core {
         let lag_ms = context.time.wall_ms.saturating_sub(frame.wall_time_ms);
         if u128::from(lag_ms) > self.config.max_clock_error.as_millis() {
             self.replicas.warn_of_clock_lag(slot, lag_ms, context);
+            // The engine has enforced its revocations, and the majority may have no other replica.
+            if let ReplicaMessage::Heartbeat(reply) = &frame.message {
+                self.replicas.record_revocations(slot, reply.counter);
+            }
             return self.handle_link_reset(slot);
         }
         let now = context.time.monotonic;

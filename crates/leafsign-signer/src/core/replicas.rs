@@ -173,6 +173,13 @@ impl Replicas {
         2 * self.replied_slots.len() > self.replicas.len()
     }
 
+    /// Counts `slot` towards that majority, unless the heartbeat `counter` precedes a clock gap.
+    pub fn record_revocations(&mut self, slot: Slot, counter: u64) {
+        if self.heartbeats.iter().any(|sent| sent.counter == counter) {
+            self.replied_slots.insert(slot);
+        }
+    }
+
     pub fn is_ready(&self, slot: Slot) -> bool {
         self.get_replica(slot).readiness == Readiness::Ready && self.has_current_revocations()
     }

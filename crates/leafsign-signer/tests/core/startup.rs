@@ -40,6 +40,17 @@ fn opens_its_session_one_round_trip_after_its_start_with_a_region_down() {
 }
 
 #[test]
+fn counts_the_revocations_of_a_replica_whose_clock_is_behind() {
+    let mut harness = Harness::create(10, None, 1000);
+    harness.replicas[0].clock_lag_ms = 20_000;
+    harness.replicas[2].readiness = None;
+    harness.advance_ms(200);
+    harness.open_session();
+    harness.request(1, 0..1);
+    assert_eq!(harness.take_batch().slot, Slot(1));
+}
+
+#[test]
 fn reports_no_seal_of_a_single_replica() {
     let mut harness = Harness::create(10, None, 1000);
     silence_remote_replicas(&mut harness);
