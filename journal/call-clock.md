@@ -34,8 +34,12 @@ A restore refused the calls that started before it, plus a margin for clock erro
 Every issued time is 1 modulo 32. After a restore, eight more bits hold a tag, of which there are 128, and which always differs from the restored state's. So `/v1/time` then moves in steps of 8,192 ms.
 A caller that uses its own clock, against the manual, gets 503 for 3% of its calls after a restore, and never for whole seconds.
 
+A restore follows the whole time since its backup, without the bound of four minutes. Otherwise a clock that was ahead in the backup would restart behind the lost history's, and only the tag would separate the two.
+
 **What remains.** Times without a tag, from version 4 or from a caller's own clock, have only the margin of 30 s, as before.
-If the lost history had a restore of its own, its tag equals the new one with a probability of 1/128. The margin then still covers it, unless that history's clock was also more than 30 s ahead.
+If the lost history had a restore of its own, its tag equals the new one with a probability of 1/128. The margin then still covers it, unless that history's clock had also gained more than 30 s.
+That takes a step back of its wall clocks by over a minute, or a backup of version 4 from after such a step. Version 4 had no such gap after clocks that were only behind, so this is an open bug:
+`known_issue_restore_with_a_repeated_tag_expires_the_calls_after_a_step_back`. A tag made of the generation and a count of its epochs would separate consecutive restores; it has not been built.
 
 A call without the header took the signer's own clock if no replica had just reported the time. It now gets the ledger's time with its first copy.
 

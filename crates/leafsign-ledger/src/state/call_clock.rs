@@ -29,12 +29,16 @@ pub struct CallClock {
     min_start_time_ms: u64,
     /// Below [`TAG_COUNT`]; `None` in a history without a restore.
     restore_tag: Option<u8>,
+    /// `time_ms` without [`MAX_STEP_MS`] in the current entry, which sets it before its decisions.
+    #[serde(skip)]
+    unbounded_time_ms: u64,
 }
 
 impl CallClock {
     /// Starts at `time_ms` in a history whose latest restore is `last_restore`.
     pub fn new(time_ms: u64, min_start_time_ms: u64, last_restore: Option<Epoch>) -> Self {
-        Self { time_ms, min_start_time_ms, restore_tag: last_restore.map(derive_tag) }
+        let restore_tag = last_restore.map(derive_tag);
+        Self { time_ms, min_start_time_ms, restore_tag, unbounded_time_ms: time_ms }
     }
 
     pub fn get_time_ms(&self) -> u64 {
@@ -50,6 +54,7 @@ impl CallClock {
             }
             None => elapsed_ms,
         };
+        self.unbounded_time_ms = self.time_ms.saturating_add(step_ms);
         self.time_ms += step_ms.min(MAX_STEP_MS);
         if wall_time_ms < MAX_WALL_TIME_MS {
             self.time_ms = self.time_ms.max(wall_time_ms);
@@ -61,6 +66,10 @@ impl CallClock {
         let tag = derive_tag(epoch);
         let is_repeated = self.restore_tag == Some(tag);
         self.restore_tag = Some((tag + u8::from(is_repeated)) % TAG_COUNT as u8);
+        // The lost history has followed the time since the backup in steps below `MAX_STEP_MS`.
+        if self.unbounded_time_ms < MAX_WALL_TIME_MS {
+            self.time_ms = self.time_ms.max(self.unbounded_time_ms);
+        }
         self.min_start_time_ms = self.time_ms + RESTORE_MARGIN_MS;
     }
 

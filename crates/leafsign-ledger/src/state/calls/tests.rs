@@ -156,6 +156,41 @@ fn restore_of_version_4_expires_the_calls_of_a_faster_clock() {
     assert!(!model.accepts_a_copy() && model.call());
 }
 
+/// Makes the next restore derive the tag of the latest one, as 1 of 128 restores does.
+fn repeat_restore_tag(model: &mut Model) {
+    model.restore_count += 63;
+}
+
+#[test]
+fn repeated_restore_of_a_clock_that_is_ahead_expires_the_lost_calls() {
+    let mut model = Model::new(5);
+    model.advance(0, -(DAY_MS as i64));
+    let backup = model.state.clone();
+    model.restore(&backup);
+    assert_eq!(model.pass_minutes(60), 60);
+    repeat_restore_tag(&mut model);
+    model.restore(&backup);
+    for _ in 0..60 {
+        assert!(!model.accepts_a_copy());
+        assert_eq!(model.pass_minutes(1), 1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a copy is accepted")]
+fn known_issue_restore_with_a_repeated_tag_expires_the_calls_after_a_step_back() {
+    let mut model = Model::new(5);
+    let backup = model.state.clone();
+    model.restore(&backup);
+    // The clocks are 90 s behind for one entry, which leaves the calls' clock that far ahead.
+    model.advance(0, -90_000);
+    model.advance(0, 90_000);
+    assert!(model.call());
+    repeat_restore_tag(&mut model);
+    model.restore(&backup);
+    assert!(!model.accepts_a_copy(), "known issue: a copy is accepted");
+}
+
 #[derive(Clone, Debug)]
 enum Step {
     Advance {
