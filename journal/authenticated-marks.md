@@ -31,7 +31,7 @@ So the upgrade loses the automatic seal, and only for signers that were absent a
 - A mark that the replica's log contains needs no tag, since nobody can guess the hash of an entry.
 - A replica below version 5 does not pass an untagged mark on. Otherwise a replica that returns on an old disk would carry an invented mark to the leader.
 - A signer whose untagged mark is missing is no witness for a restart (S7). The first draft only ignored the mark, so that signer's uptime would have confirmed a rollback of everything.
-- The status warns while the ledger waits after a restart too, since an untagged mark no longer refuses `--nothing-lost`.
+- The status warns while the ledger waits after a restart too, and `--nothing-lost` is refused while that signer is connected. With only the warning, the command unsealed a rolled-back ledger that 0.4.0 kept sealed. An invented mark costs the operator one stopped signer.
 - A signer keeps its highest tagged mark beside a higher untagged one, which replicas of 0.4.0 send during the rolling restart.
 
 **What remains.** An untagged mark from before a restore is raised without a warning, even if that restore did not cover it.

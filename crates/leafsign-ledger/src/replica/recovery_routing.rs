@@ -141,7 +141,8 @@ impl Replica {
         migration: MigrationRequest,
         actions: &mut Vec<Action>,
     ) {
-        let error = match (self.check_coordinator(false), self.seal_cause) {
+        let result = self.check_coordinator(false).and_then(|()| self.check_signer_marks());
+        let error = match (result, self.seal_cause) {
             (Err(error), _) => error,
             (
                 Ok(()),
@@ -186,6 +187,20 @@ impl Replica {
             }
         };
         self.answer_caller(caller, Err(error), actions);
+    }
+
+    /// A missing unauthenticated mark seals nothing, since it may be invented. It may also be the only
+    /// evidence of a rollback, so the operator must stop its signer before asserting the opposite.
+    fn check_signer_marks(&self) -> Result<(), OperatorError> {
+        let mut signers = self.signers.list_connected();
+        let Some(signer) = signers.find(|signer| signer.instance.has_missing_mark) else {
+            return Ok(());
+        };
+        Err(OperatorError::Refused(format!(
+            "the ledger lacks the unauthenticated mark of {}, so it may have been rolled back: see \
+             \"A signer has a missing mark\" in docs/recovery.md",
+            signer.name.escape_debug()
+        )))
     }
 
     pub(super) fn request_recovery(

@@ -9,6 +9,7 @@ use leafsign_testkit::cluster::{
 };
 use leafsign_transport::parse_revocations;
 
+use crate::recovery_fixture::start_with_clock_offset;
 use crate::signing_fixture::{Fixture, create_builder};
 
 #[test]
@@ -75,7 +76,23 @@ fn signer_serves_within_a_second_beside_replicas_of_the_previous_release() {
     assert_signer_starts_quickly(ClusterBuilder::new(get_previous_binary()));
 }
 
-fn wait_for_version_5(cluster: &Cluster) {
+/// The replicas' clocks agree within `max_clock_error_ms`, but that of ledger-1 is 14 s behind the
+/// signer's. So the signer ignores ledger-1, and still needs its revocations for a majority.
+#[test]
+fn signer_starts_with_a_replica_down_and_the_clock_of_another_behind() {
+    let fixture = Fixture::start_with(create_builder().signer_count(1), "h10w4");
+    let cluster = &fixture.cluster;
+    cluster.get_ledger(1).kill();
+    start_with_clock_offset(cluster.get_ledger(1), "-7s");
+    cluster.wait_for_replicas();
+    cluster.get_ledger(0).kill();
+    wait_until("the running signer signs", || fixture.sign_on(0, "before").ok());
+    cluster.get_signer(0).kill();
+    start_with_clock_offset(cluster.get_signer(0), "+7s");
+    wait_until("the restarted signer signs", || fixture.sign_on(0, "after").ok());
+}
+
+pub fn wait_for_version_5(cluster: &Cluster) {
     wait_until("every replica has cluster version 5", || {
         let mut statuses = cluster.get_statuses().into_iter();
         statuses.all(|status| status.is_some_and(|it| it.cluster_version == 5)).then_some(())
@@ -131,23 +148,10 @@ fn signer_of_the_previous_release_reveals_a_rollback_of_the_replicas_and_the_sto
     wait_for_version_5(cluster);
     // The signer still runs the previous release, and decodes each reply with a key's status.
     fixture.run_shell("leafsign key update key --held-leaves 1; leafsign key list");
-    let (store, store_copy) =
-        (cluster.get_store_directory(), cluster.directory().join("store-copy"));
     for replica in &cluster.ledgers {
         replica.wait_for_checkpoint();
     }
-    cluster.ledgers.iter().for_each(|replica| replica.pause());
-    copy_directory(&store, &store_copy);
-    for replica in &cluster.ledgers {
-        copy_directory(&replica.data_dir, &replica.get_copy_path("old"));
-    }
-    cluster.ledgers.iter().for_each(|replica| replica.resume());
-    fixture.sign_on(0, "lost").unwrap();
-
-    cluster.ledgers.iter().for_each(Node::kill);
-    copy_directory(&store_copy, &store);
-    cluster.ledgers.iter().for_each(|replica| replica.restore_data("old"));
-    cluster.ledgers.iter().for_each(Node::start);
+    roll_back_replicas_and_store(&fixture, || {});
     // The signer has run throughout, but is no witness that nothing was lost.
     wait_until("the ledger waits for the operator, and the status names the signer", || {
         let status = cluster.get_cluster_status();
@@ -157,4 +161,99 @@ fn signer_of_the_previous_release_reveals_a_rollback_of_the_replicas_and_the_sto
     });
     std::thread::sleep(Duration::from_secs(2));
     assert_eq!(cluster.get_cluster_status()["state"], "sealed");
+    fixture.assert_failure(
+        "leafsign recover --nothing-lost",
+        1,
+        "the unauthenticated mark of signer-0",
+    );
+
+    // The mark may be invented, so the refusal ends with its signer.
+    cluster.get_signer(0).kill();
+    wait_until("the ledger accepts --nothing-lost", || {
+        fixture.is_successful("leafsign recover --nothing-lost").then_some(())
+    });
+}
+
+/// Returns the replicas and the store to their state before `change_lost_history` and one signature.
+fn roll_back_replicas_and_store(fixture: &Fixture, change_lost_history: impl FnOnce()) {
+    let cluster = &fixture.cluster;
+    let (store, store_copy) =
+        (cluster.get_store_directory(), cluster.directory().join("store-copy"));
+    cluster.ledgers.iter().for_each(|replica| replica.pause());
+    copy_directory(&store, &store_copy);
+    for replica in &cluster.ledgers {
+        copy_directory(&replica.data_dir, &replica.get_copy_path("old"));
+    }
+    cluster.ledgers.iter().for_each(|replica| replica.resume());
+    change_lost_history();
+    fixture.sign_on(0, "lost").unwrap();
+
+    cluster.ledgers.iter().for_each(Node::kill);
+    copy_directory(&store_copy, &store);
+    cluster.ledgers.iter().for_each(|replica| replica.restore_data("old"));
+    cluster.ledgers.iter().for_each(Node::start);
+}
+
+fn assert_rollback_detected(fixture: &Fixture) {
+    const ROLLED_BACK: &str = "were rolled back";
+    wait_until("the ledger is sealed for a rollback", || {
+        let status = fixture.cluster.get_cluster_status();
+        assert!(status["state"] == "sealed" || status["state"] == "unavailable", "{status}");
+        status["advice"].as_str()?.contains(ROLLED_BACK).then_some(())
+    });
+    fixture.assert_failure("leafsign recover --nothing-lost", 1, ROLLED_BACK);
+}
+
+#[test]
+fn restarted_signer_reveals_a_rollback_of_the_replicas_and_the_store() {
+    let fixture = Fixture::start_with(create_builder().signer_count(1), "h10w4");
+    roll_back_replicas_and_store(&fixture, || {});
+    assert_rollback_detected(&fixture);
+    // Only the saved tag is left as evidence.
+    assert!(fixture.cluster.get_signer(0).terminate().success());
+    fixture.cluster.ledgers.iter().for_each(Node::kill);
+    fixture.cluster.list_nodes().for_each(Node::start);
+    assert_rollback_detected(&fixture);
+}
+
+#[test]
+#[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
+fn signer_of_the_previous_release_reveals_a_rollback_to_before_the_upgrade() {
+    let builder = ClusterBuilder::new(get_previous_binary()).signer_count(1);
+    let mut fixture = Fixture::start_with(builder, "h10w4");
+    // Only processes that start later run this build.
+    fixture.cluster.set_binary(env!("CARGO_BIN_EXE_leafsign").as_ref());
+    roll_back_replicas_and_store(&fixture, || {
+        for replica in &fixture.cluster.ledgers {
+            replica.restart();
+            fixture.cluster.wait_until_ready();
+        }
+        wait_for_version_5(&fixture.cluster);
+    });
+    assert_rollback_detected(&fixture);
+}
+
+#[test]
+fn invented_mark_refuses_nothing_lost_only_while_its_signer_runs() {
+    let fixture = Fixture::start_with(create_builder().signer_count(2), "h10w4");
+    let cluster = &fixture.cluster;
+    invent_mark(cluster, cluster.get_signer(1));
+    cluster.list_nodes().for_each(Node::kill);
+    cluster.list_nodes().for_each(Node::start);
+    wait_until("the ledger is sealed, and the status names the signer", || {
+        let status = cluster.get_cluster_status();
+        let has_warning = status["warnings"].to_string().contains("unauthenticated mark");
+        (status["state"] == "sealed" && has_warning).then_some(())
+    });
+    fixture.assert_failure(
+        "leafsign recover --nothing-lost",
+        1,
+        "the unauthenticated mark of signer-1",
+    );
+    cluster.get_signer(1).kill();
+    wait_until("the ledger accepts --nothing-lost", || {
+        fixture.is_successful("leafsign recover --nothing-lost").then_some(())
+    });
+    fixture.sign_on(0, "after").unwrap();
+    assert!(!fixture.get_status().reuse_suspected);
 }
