@@ -356,7 +356,7 @@ fn confirms_no_copy_of_a_failed_change() {
         let attempt = prepare_failing_change(world)?;
         world.send_request(0, attempt.clone());
         world.run_for(20)?;
-        assert_ne!(call_signer(world, 0, attempt)?, None, "the failed change was confirmed");
+        assert_eq!(call_signer(world, 0, attempt)?, Some(ErrorCode::Unavailable));
         Ok(())
     });
 }

@@ -20,6 +20,7 @@ mod commands;
 mod commands_admin;
 mod commands_files;
 mod commands_limits;
+mod delayed_calls;
 mod deploy_files;
 mod examples;
 mod faults;

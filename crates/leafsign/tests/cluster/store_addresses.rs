@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use leafsign_testkit::cluster::get_previous_binary;
+use leafsign_testkit::cluster::{get_previous_binary, wait_until};
 use leafsign_testkit::postgres::PostgresServer;
 
 use crate::recovery_fixture::RecordedCluster;
@@ -34,14 +34,17 @@ impl NamedServers {
 
     /// The first three servers are the stores.
     fn start_cluster(&self, binary: &Path) -> RecordedCluster {
-        let url = self.0[0].get_store_url("store").replace("server.crt", "all.crt");
-        let address = self.0[0].address.ip().to_string();
-        let urls = (0..3).map(|index| url.replace(&address, &format!("store-{index}.test")));
+        let urls = (0..3).map(|index| self.format_url(index));
         let mut cluster = create_builder().reservation_stores(urls.collect()).create_files();
         cluster.set_binary(binary);
         cluster.ledgers.iter_mut().for_each(|node| node.set_hosts(&self.format_hosts()));
         cluster.bootstrap();
         RecordedCluster::from_cluster(cluster)
+    }
+
+    fn format_url(&self, index: usize) -> String {
+        let url = self.0[0].get_store_url("store").replace("server.crt", "all.crt");
+        url.replace(&self.0[0].address.ip().to_string(), &format!("store-{index}.test"))
     }
 
     fn exchange_addresses(&mut self, indexes: [usize; 2]) {
@@ -128,4 +131,64 @@ fn resumes_after_a_store_exchanges_addresses_with_an_empty_server() {
     recorded.run_shell("leafsign cluster status --wait --timeout 30");
     recorded.assert_nothing_lost();
     assert_eq!(servers.list_rows(3), "");
+}
+
+#[test]
+fn refill_writes_nothing_to_the_store_at_the_address_of_an_emptied_one() {
+    let mut servers = NamedServers::start(3);
+    let mut recorded = servers.start_cluster(CURRENT_BINARY.as_ref());
+    servers.0[0].run_sql("store", &["DELETE FROM leafsign_objects"]);
+    recorded.wait_for_status("degraded", "refill-stores");
+    servers.exchange_addresses([0, 1]);
+    let rows = servers.list_rows(1);
+    let error = recorded.fixture.find_error("timeout 15 leafsign cluster refill-stores");
+    assert!(error.is_some(), "the refill succeeded with one usable store");
+    assert_eq!(servers.list_rows(1), rows, "a replica wrote to the wrong store");
+    servers.update_names(&mut recorded);
+    wait_until("the refill succeeds", || {
+        let script = "leafsign cluster refill-stores; leafsign cluster status --wait --timeout 20";
+        recorded.fixture.is_successful(script).then_some(())
+    });
+    recorded.assert_nothing_lost();
+}
+
+#[test]
+fn move_writes_nothing_to_the_store_at_the_address_of_its_destination() {
+    let mut servers = NamedServers::start(4);
+    let mut recorded = servers.start_cluster(CURRENT_BINARY.as_ref());
+    recorded.fixture.cluster.reservation_stores[2] = servers.format_url(3);
+    recorded.fixture.cluster.write_spec();
+    servers.exchange_addresses([1, 3]);
+    let rows = servers.list_rows(1);
+    recorded.assert_failure("leafsign cluster move-stores spec.toml", "another store");
+    assert_eq!(servers.list_rows(1), rows, "a replica wrote to the wrong store");
+    servers.update_names(&mut recorded);
+    recorded.run_shell("leafsign cluster status --wait --timeout 30");
+    recorded.run_shell("leafsign cluster move-stores spec.toml");
+    recorded.assert_nothing_lost();
+}
+
+#[test]
+fn restore_waits_for_two_stores_that_exchanged_addresses() {
+    let mut servers = NamedServers::start(3);
+    let mut recorded = servers.start_cluster(CURRENT_BINARY.as_ref());
+    recorded.copy_all_data("old");
+    recorded.sign_round();
+    servers.exchange_addresses([0, 1]);
+    let rows = [0, 1].map(|index| servers.list_rows(index));
+    recorded.restore_all_nodes("old");
+    let status = recorded.wait_for_status("", "another store");
+    assert!(!status.contains("--stores-lost"), "{status}");
+    for options in ["--nothing-lost", "--restored --yes"] {
+        let script = format!("timeout 10 leafsign recover {options}");
+        assert!(
+            !recorded.fixture.is_successful(&script),
+            "{options} succeeded with one usable store"
+        );
+    }
+    assert_eq!([0, 1].map(|index| servers.list_rows(index)), rows);
+    servers.update_names(&mut recorded);
+    recorded.assert_rolled_back();
+    recorded.recover_restored();
+    recorded.assert_restored(1);
 }

@@ -1,0 +1,124 @@
+//! Copies of answered changes that arrive after an upgrade, a failover, a step of the clocks or a
+//! restore (I11).
+
+use leafsign_testkit::cluster::{ClusterBuilder, Node, get_previous_binary, wait_until};
+use reqwest::Version;
+use serde_json::Value;
+
+use crate::api_fixture::{Api, expect_json};
+use crate::recovery_fixture::{format_generation_command, start_with_clock_offset};
+use crate::signer_instances::wait_for_version_5;
+use crate::signing_fixture::{Fixture, create_builder};
+
+/// A cluster whose key is not frozen, and the `Leafsign-Operation` of each answered freeze.
+struct FreezeHistory {
+    fixture: Fixture,
+    identities: Vec<String>,
+}
+
+impl FreezeHistory {
+    fn start(builder: ClusterBuilder<'_>) -> Self {
+        let fixture = Fixture::start_with(builder.signer_count(1), "h10w4");
+        let mut history = Self { fixture, identities: Vec::new() };
+        history.check_calls();
+        history
+    }
+
+    /// Asserts that no copy freezes the key. Then freezes and unfreezes it with new calls.
+    fn check_calls(&mut self) {
+        let cluster = &self.fixture.cluster;
+        cluster.wait_for_signers(&[cluster.get_signer(0)]);
+        let api = Api::connect(cluster, Version::HTTP_2);
+        let send_call = |action: &str, identity: &str| {
+            let request = api.post(&format!("/v1/keys/key/{action}"));
+            request.header("leafsign-operation", identity).send().unwrap().status()
+        };
+        let time_ms = wait_until("the signer has the ledger's time", || {
+            api.get("/v1/time").send().unwrap().json::<Value>().unwrap()["time_ms"].as_u64()
+        });
+        let identity = format!("{time_ms}:nonce-{}", self.identities.len());
+        let is_frozen = || expect_json(api.get("/v1/keys/key"), 200)["state"] == "frozen";
+        for (action, expects_frozen) in [("freeze", true), ("unfreeze", false)] {
+            wait_until(action, || send_call(action, &identity).is_success().then_some(()));
+            assert_eq!(is_frozen(), expects_frozen);
+        }
+        self.identities.push(identity);
+        for identity in &self.identities {
+            let status = send_call("freeze", identity);
+            assert!(status == 200 || status == 503, "the copy of {identity} got {status}");
+            assert!(!is_frozen(), "the copy of {identity} froze the key again");
+        }
+    }
+
+    /// Restarts every node with its wall clock off by `offset`, on its copy `label` if that is given.
+    fn restart_nodes(&self, offset: &str, label: Option<&str>) {
+        let cluster = &self.fixture.cluster;
+        cluster.list_nodes().for_each(Node::kill);
+        if let Some(label) = label {
+            cluster.list_nodes().for_each(|node| node.restore_data(label));
+        }
+        cluster.list_nodes().for_each(|node| start_with_clock_offset(node, offset));
+    }
+
+    fn run_recovery(&mut self, command: &str) {
+        wait_until(command, || self.fixture.is_successful(command).then_some(()));
+        self.check_calls();
+    }
+
+    fn set_clocks(&mut self, offset: &str) {
+        self.restart_nodes(offset, None);
+        self.run_recovery("leafsign recover --nothing-lost");
+    }
+
+    fn copy_data(&self, label: &str) {
+        let cluster = &self.fixture.cluster;
+        cluster.signers.iter().chain(&cluster.ledgers).for_each(|node| node.copy_data(label));
+    }
+
+    fn restore_data(&mut self, label: &str) {
+        self.restart_nodes("+0", Some(label));
+        self.run_recovery("leafsign recover --restored --yes");
+    }
+}
+
+#[test]
+fn copies_have_no_effect_after_failovers_clock_corrections_restores_and_a_generation() {
+    let mut history = FreezeHistory::start(create_builder());
+    history.copy_data("old");
+    let cluster = &history.fixture.cluster;
+    cluster.get_ledger(cluster.wait_for_leader()).restart();
+    history.check_calls();
+    // The calls' clock stays 90 s ahead, so a restore's margin does not cover them.
+    history.set_clocks("+90s");
+    history.set_clocks("+0");
+    history.restore_data("old");
+    history.restore_data("old");
+
+    history.fixture.cluster.list_nodes().for_each(Node::kill);
+    let store_directory = history.fixture.cluster.get_store_directory();
+    history.fixture.run_shell(&format!("rm '{}'/*", store_directory.display()));
+    history.restart_nodes("+0", Some("old"));
+    history.run_recovery(&format_generation_command(1));
+}
+
+#[test]
+#[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
+fn copies_have_no_effect_across_the_upgrade_from_the_previous_release() {
+    let mut history = FreezeHistory::start(ClusterBuilder::new(get_previous_binary()));
+    // Version 4 removes the first outcomes, and then returns to their minute.
+    history.set_clocks("+600s");
+    history.set_clocks("+0");
+    history.copy_data("old");
+    history.fixture.cluster.set_binary(env!("CARGO_BIN_EXE_leafsign").as_ref());
+    for slot in 0..3 {
+        history.fixture.cluster.get_ledger(slot).restart();
+        history.fixture.cluster.wait_until_ready();
+        history.check_calls();
+    }
+    wait_for_version_5(&history.fixture.cluster);
+    history.check_calls();
+    // The signer and this command still run the previous release.
+    let binary = get_previous_binary();
+    history.fixture.run_shell(&format!("{binary:?} key freeze key; {binary:?} key unfreeze key"));
+    history.restore_data("old");
+}
