@@ -231,7 +231,14 @@ fn only_copy_that_fails_needs_an_acceptance(release: &str) {
     fixture.run("team resume suspended");
     let manifest = fixture.read_manifest("backup");
     fixture.check_retries(manifest.requests.iter().filter(|it| it.request_id != request_id));
-    fixture.check_new_leaves(&KEYS);
+    // No export verifies after an acceptance, so the leaves are compared with the manifest.
+    let (runtime, client) =
+        (tokio::runtime::Runtime::new().unwrap(), fixture.create_client("build"));
+    for key in KEYS {
+        let leaf = runtime.block_on(client.sign(key, None, b"new".to_vec())).unwrap().leaf_index;
+        let mut earlier = fixture.manifest.requests.iter().filter(|request| request.key == key);
+        assert!(earlier.all(|request| request.leaf_index != leaf), "{key} signed with leaf {leaf}");
+    }
     assert!(fixture.run("audit search").contains("accept the archive's first"));
     assert!(fixture.run_failing("cluster accept-archive").contains("nothing to accept"));
     fixture.run("cluster backup --output-directory accepted");
