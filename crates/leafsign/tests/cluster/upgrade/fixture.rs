@@ -1,6 +1,6 @@
 //! The data that the real releases wrote; see `tests/golden/README.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -195,26 +195,34 @@ impl Fixture {
         assert!(request_count > 0, "no request was retried");
     }
 
-    /// Signs a new message with each key, and returns its leaf. That can be a returned one below spent ones.
+    /// Runs [`Self::sign_with_new_leaves`], and verifies the audit log.
     pub fn check_new_leaves(&self, keys: &[&str]) -> BTreeMap<String, u64> {
-        let (runtime, client) =
-            (tokio::runtime::Runtime::new().unwrap(), self.create_client("build"));
-        let sign = |key: &&str| {
-            let leaf =
-                runtime.block_on(client.sign(key, None, b"new".to_vec())).unwrap().leaf_index;
-            let mut earlier = self.manifest.requests.iter().filter(|request| request.key == *key);
-            assert!(
-                earlier.all(|request| request.leaf_index != leaf),
-                "{key} signed with leaf {leaf}"
-            );
-            (key.to_string(), leaf)
-        };
-        let leaves = keys.iter().map(sign).collect();
+        let leaves = self.sign_with_new_leaves(keys);
         // This also finds a reused leaf of a request that was never answered.
         self.run("audit export --output leaves.jsonl");
         self.run("audit verify leaves.jsonl");
         std::fs::remove_file(self.get_path().join("leaves.jsonl")).unwrap();
         leaves
+    }
+
+    /// Signs with each key until a leaf is above all earlier ones, so that every returned leaf below those is
+    /// checked too. Returns each key's first new leaf.
+    pub fn sign_with_new_leaves(&self, keys: &[&str]) -> BTreeMap<String, u64> {
+        let (runtime, client) =
+            (tokio::runtime::Runtime::new().unwrap(), self.create_client("build"));
+        let sign = |key: &&str| {
+            let earlier = self.manifest.requests.iter().filter(|request| request.key == *key);
+            let mut used_leaves = BTreeSet::from_iter(earlier.map(|request| request.leaf_index));
+            let (highest_leaf, mut first_leaf) = (used_leaves.last().copied(), None);
+            while first_leaf.is_none() || used_leaves.last().copied() == highest_leaf {
+                let leaf =
+                    runtime.block_on(client.sign(key, None, b"new".to_vec())).unwrap().leaf_index;
+                assert!(used_leaves.insert(leaf), "{key} signed twice with leaf {leaf}");
+                first_leaf.get_or_insert(leaf);
+            }
+            (key.to_string(), first_leaf.unwrap())
+        };
+        keys.iter().map(sign).collect()
     }
 
     /// Checks that an export verifies, and continues the one of the earlier release.
