@@ -3,6 +3,7 @@
 use leafsign_protocol::login::{Login, LoginRule};
 
 use super::*;
+use crate::state::AdminEvent;
 
 impl Harness {
     fn with_login_rule() -> Self {
@@ -24,6 +25,7 @@ impl Harness {
             ("iss", "https://issuer.example"),
             ("sub", "job"),
             ("repository", "acme/camera"),
+            ("ref", "main"),
             ("exp", &expiry),
         ];
         let (audiences, claims) = (vec!["leafsign".into()], claims.into_iter().collect());
@@ -40,6 +42,26 @@ fn refuses_an_id_token_that_has_expired_by_the_ledgers_clock() {
     assert_eq!(harness.log_in(TokenHash([5; 32]), expiry_seconds), Ok(()));
     harness.advance_time(2000);
     assert_eq!(harness.log_in(TokenHash([6; 32]), expiry_seconds), Err(Refusal::Unauthenticated));
+}
+
+/// Release 0.2.0 has stored such rules. This release creates none.
+#[test]
+fn refuses_a_login_that_only_a_rule_without_an_owner_matches() {
+    let mut harness = Harness::with_team(None, None);
+    let rule = LoginRule {
+        name: "ownerless".into(),
+        team: "camera".into(),
+        issuer: "https://issuer.example".into(),
+        audience: "leafsign".into(),
+        claims: [("ref".into(), "main".into())].into(),
+    };
+    let event = (AdminEvent::SetLoginRule(rule), String::new());
+    harness.leader.entry.decide_change(u128::MAX, Some(&ADMIN_TOKEN), event);
+    let result = harness.log_in(TokenHash([5; 32]), u64::MAX);
+    assert!(
+        matches!(&result, Err(Refusal::Forbidden(detail)) if detail.contains("names no owner")),
+        "{result:?}"
+    );
 }
 
 #[test]
