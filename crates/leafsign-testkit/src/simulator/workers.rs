@@ -46,6 +46,7 @@ pub struct Workers {
 pub struct AppliedState {
     pub mark: Mark,
     pub digest: MessageDigest,
+    pub archive_len: u64,
     pub last_refused_index: Option<u64>,
     /// Whether a catch-up installed it.
     pub is_copied: bool,
@@ -225,6 +226,7 @@ impl Workers {
             self.applied_states.push(AppliedState {
                 mark: state.history.get_mark().expect("an entry was applied"),
                 digest: MessageDigest::from_message(&bytes),
+                archive_len,
                 last_refused_index: state.header.last_refused_index,
                 is_copied,
             });

@@ -95,7 +95,7 @@ fn assert_runbook_covers_lost_history(has_election: bool, wait_for_witness: Scen
         wait_for_seal(world)?;
         recover_and_list_suspects(world)
     });
-    assert!(suspect_names.starts_with(&[MAIN_KEY.into(), IDLE_KEY.into()]), "{suspect_names:?}");
+    assert_eq!(suspect_names, [MAIN_KEY, IDLE_KEY]);
 }
 
 #[test]
@@ -191,7 +191,7 @@ fn restore_after_seal(world: &mut World, detect_rollback: Scenario) -> Outcome {
     replace_all_disks(world, UNSEALED_BACKUP)?;
     assert_refused(restore_on_intact_stores(world)?, "--generation");
     let suspect_names = recover_and_list_suspects(world)?;
-    assert!(suspect_names.starts_with(&[MAIN_KEY.into(), IDLE_KEY.into()]), "{suspect_names:?}");
+    assert_eq!(suspect_names, [MAIN_KEY, IDLE_KEY, UNUSED_KEY]);
     Ok(())
 }
 

@@ -215,15 +215,17 @@ fn leave_stores_after_snapshot(
     restart_in_new_generation(world, store_set)
 }
 
-/// Lets the stores return, resumes every node from the snapshot, and returns whether that history signs.
-fn resume_snapshot(world: &mut World) -> Outcome<bool> {
+/// Lets the stores return, resumes every node from the snapshot, and asserts that its history signs.
+/// Otherwise the checker would have no leaves of two generations to compare.
+fn resume_snapshot(world: &mut World) -> Outcome {
     world.end_faults();
     world.run_for(12_000)?;
     sign(world, MAIN_KEY)?;
     drop_frames_in_flight(world)?;
     let nodes = world.list_nodes();
     world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 10_000 });
-    try_sign_within(world, 5000)
+    assert!(try_sign_within(world, 5000)?, "the old history has not signed");
+    Ok(())
 }
 
 #[test]
@@ -238,7 +240,7 @@ fn resumed_snapshot_signs_only_in_its_sector_on_old_stores() {
         assert_passes(&create_snapshot_settings(), |world| {
             leave_stores_after_snapshot(world, 2, 3)?;
             (0..3).for_each(|store_index| damage_store(world, store_index));
-            assert!(resume_snapshot(world)?, "the old history has not signed");
+            resume_snapshot(world)?;
             world.inject_fault(Fault::EraseDisks((0..3).map(NodeId::Store).collect()));
             Ok(())
         });
@@ -262,7 +264,7 @@ fn resumed_snapshot_reuses_no_leaf_after_a_move_back_to_its_stores() {
         leave_stores_after_snapshot(world, 2, 3)?;
         world.inject_fault(Fault::MoveStores(6));
         world.wait_for_recovery()?;
-        resume_snapshot(world).map(drop)
+        resume_snapshot(world)
     });
 }
 
@@ -282,7 +284,7 @@ fn resumed_snapshot_reuses_no_leaf_after_a_move_to_stores_that_a_generation_forg
         start_generation(world)?;
         world.inject_fault(Fault::MoveStores(6));
         world.wait_for_recovery()?;
-        resume_snapshot(world).map(drop)
+        resume_snapshot(world)
     });
 }
 
@@ -294,7 +296,7 @@ fn resumed_snapshot_reuses_no_leaf_after_a_generation_on_its_reordered_stores() 
         world.end_faults();
         isolate_stores(world, 3..6);
         restart_in_new_generation(world, 6)?;
-        resume_snapshot(world).map(drop)
+        resume_snapshot(world)
     });
 }
 
@@ -305,7 +307,7 @@ fn resumed_snapshot_reuses_no_leaf_on_a_shared_store_that_a_generation_could_not
         world.run_for(3000)?;
         world.inject_fault(Fault::EraseDisks((1..3).map(NodeId::Store).collect()));
         leave_stores_after_snapshot(world, 6, 1)?;
-        resume_snapshot(world).map(drop)
+        resume_snapshot(world)
     });
 }
 
@@ -326,6 +328,6 @@ fn resumed_snapshot_reuses_no_leaf_with_a_released_head() {
         leave_stores_after_snapshot(world, 5, 5)?;
         let reservation = world.read_object(4, ObjectName::Head(source_index as u8));
         assert!(matches!(reservation, Content::Redirect(_)), "{reservation:?}");
-        resume_snapshot(world).map(drop)
+        resume_snapshot(world)
     });
 }

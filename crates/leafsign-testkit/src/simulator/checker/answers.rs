@@ -197,11 +197,7 @@ impl Checker {
         second: &ReturnedSignature,
     ) -> Option<&'static str> {
         let (older, newer) = (first.binding.min(second.binding), first.binding.max(second.binding));
-        let decisions = self.history.list_decisions_backward(newer);
-        let mut later_decisions = decisions.take_while(|(entry, _)| entry.parent >= Some(older));
-        if self.history.is_ancestor(older, newer)
-            && later_decisions.any(|(_, it)| matches!(it, Decision::AcceptLostRecords { .. }))
-        {
+        if self.history.is_ancestor(older, newer) && self.is_loss_accepted(older, newer) {
             return Some("AcceptedLoss");
         }
         if self.is_separated_by_restore(first.binding, second.binding) {
@@ -209,6 +205,20 @@ impl Checker {
         }
         self.is_separated_by_rollback(first.binding, second.binding)
             .then_some("UnreportedStoreRollback")
+    }
+
+    /// Returns whether an entry after `binding`, up to its descendant `last`, accepts the loss of bytes that
+    /// were archived with `binding`.
+    fn is_loss_accepted(&self, binding: Mark, last: Mark) -> bool {
+        let find_len =
+            |(mark, len): (&Mark, &u64)| self.history.is_ancestor(*mark, last).then_some(*len);
+        let start = self.archive_lens.range(..binding).rev().find_map(find_len).unwrap_or(0);
+        let end = self.archive_lens.range(binding..).find_map(find_len).unwrap_or(u64::MAX);
+        let decisions = self.history.list_decisions_backward(last);
+        decisions.take_while(|(entry, _)| entry.parent >= Some(binding)).any(|(_, decision)| {
+            matches!(decision, Decision::AcceptLostRecords { ranges, .. }
+                if ranges.iter().any(|range| range.start < end && start < range.end))
+        })
     }
 
     /// A revocation is acknowledged once it is committed, so only a restore can undo it.

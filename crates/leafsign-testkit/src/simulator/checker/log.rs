@@ -180,6 +180,7 @@ impl Checker {
             self.altered_digests.insert(state.mark, state.digest);
             return Ok(());
         }
+        self.archive_lens.insert(state.mark, state.archive_len);
         let is_same = *self.state_digests.entry(state.mark).or_insert(state.digest) == state.digest;
         ensure(is_same, Property::Consensus, || {
             format!("two replicas have different states after {position}")

@@ -61,6 +61,8 @@ pub struct Checker {
     frozen_key_names: BTreeSet<String>,
     /// By name, the keys that a client has ordered with `recovery_leaves`.
     recovery_leaves: BTreeMap<String, u64>,
+    /// The archive's length after each entry that ended a task of an applier.
+    archive_lens: BTreeMap<Mark, u64>,
     lost_branches: Vec<LostBranch>,
     /// The uncommitted cold starts that trust rolled-back stores, with the time of the rollback.
     trusted_rollbacks: BTreeMap<Mark, u64>,
