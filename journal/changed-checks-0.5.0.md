@@ -14,6 +14,7 @@ This review is model-made, and independent of the changes. It compared the chang
 | Two tests of interrupted moves | Same crash points. Their layout is now refused, so two stores refuse only writes of the record. |
 | `elects_a_leader_once_confirmed_although_the_highest_log_cannot_reach_the_stores` | It required wrong advice. Its timing is unchanged. |
 | `reports_no_lost_heads_after_a_store_outage` | Narrower: a unit test of the cause replaces a whole seed, which no longer replays. |
+| `sends_no_more_files_after_two_consecutive_timeouts` | As strict: it fails on a build that makes a second pass after the timeouts. |
 | `confirms_no_copy_of_a_failed_change` | **Weakened** to "any error". It requires one error code again, now `unavailable`. |
 | Tests that moved from version 3 to 4 or 5, `changes_paths_under_load`, and the stores' formats | Same assertions. |
 | Tests that need a running replica below version 4, or a signer of 0.3.0 | That state is gone. Five were read in full, and the others judged by their names. |
