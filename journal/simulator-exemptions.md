@@ -8,7 +8,7 @@ A seed passes despite everything on this page. An exemption should cover only th
 |---|---|---|
 | `RetryChanged.LostInRestore`, `RevocationLostInRestore` | A second signature for a request, or one with a revoked token | The two entries are on different branches, with a restore since their fork. |
 | `UnreportedStoreRollback`, `RetryChanged.UnreportedStoreRollback` | A reused leaf, a lost binding, lease, revocation, update or refusal, or counters without them | One side of that conflict is on a branch that a rollback of the stores lost, and the other side's history lacks that branch. Both sides are in one generation. The rollback of one store with a minority of the heads never counts. A duplicated request that creates an object of an emptied store again is a rollback of that store. **No other exemption accepts a reused leaf.** |
-| `RetryChanged.AcceptedLoss` | A second signature for a request, and one more spent leaf per 64 accepted bytes | An `AcceptLostRecords` is between the two bindings. The checker does not know whether its ranges hold the first. |
+| `RetryChanged.AcceptedLoss` | A second signature for a request, and one more spent leaf per 64 accepted bytes | An `AcceptLostRecords` is between the two bindings, and one of its ranges overlaps the bytes that an applier archived in one task with the first. |
 | `HeadInFailedStore` | A slot without a vote until its new ID is promoted | A fault hit that slot's requests to the store of its head, or to either store of its transfer, within the last 5 s. |
 | `KeyFrozen` | A recovery after which the main key is frozen | A committed entry froze it: a seal with a cause, or a client's request. Every signer must sign with a new key instead. |
 | `KeyExhausted` | The same for an exhausted key | The committed entries have bound or skipped every leaf of the generation's sector. Each skip within a sector has an upper bound. Only a key whose history has accepted no sectors may lose all its leaves in a generation. |
