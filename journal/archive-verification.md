@@ -75,7 +75,7 @@ The file is written only once the digest is logged, because 0.4.0 would leave it
 ## Costs and limits
 
 - The verification reads the prefix three times, and the rest of the archive once. A new replica reads the prefix once or twice.
-- A read of the prefix hashes whole blocks, and damage on every replica loses a block's records instead of one.
+- A read of the prefix hashes whole blocks, and the same damage on every replica loses a block's records instead of one. [Other damage is combined](archive-check.md).
 - If most replicas have the same wrong block of entry hashes, it is anchored. That can seal the ledger for a node that returns with a mark from that block, as in 0.4.0.
 - A replica that copies a placeholder in the prefix cannot check its index there, so it needs one acceptance.
 - The span checksums stay, for a whole segment of another history, whose records have valid anchors.

@@ -5,11 +5,12 @@
 //! | `frame`, `record` | the encoding of the stream |
 //! | `segments`, `writer`, `migration` | the files that hold the stream |
 //! | `checksums` | what reveals valid records that were not appended there |
-//! | `prefix` | the block hashes of the records that have no anchors |
+//! | `prefix`, `block_hashes`, `block_copies` | the hashed blocks of the records that have no anchors |
 //! | `index` | the indexes on disk, and the request lookup |
 //! | `reader`, `search`, `scrub` | reads beside the appends |
 //! | `placeholders`, `placeholder_repair` | what stands in for records that no peer supplies |
 
+mod block_copies;
 mod block_hashes;
 mod checksums;
 mod frame;

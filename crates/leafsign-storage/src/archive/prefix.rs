@@ -137,7 +137,8 @@ impl ArchiveReader {
         self.get_installed_hashes().filter(|it| offset < it.hashes.get_layout().get_prefix_len())
     }
 
-    /// Durably replaces each block that lacks its hash, and has it with `bytes` written at `offset`.
+    /// Durably replaces each block that lacks its hash, and has it with `bytes` written at `offset`,
+    /// or in a combination with the local copy and those of earlier calls.
     /// Returns `InvalidArgument` if there is a block without its hash, and none is replaced.
     pub(super) fn repair_blocks(
         &self,
@@ -153,7 +154,7 @@ impl ArchiveReader {
         let mut patched = self.read_blocks(layout, indexes.clone())?;
         patched[(offset - start) as usize..(end - start) as usize]
             .copy_from_slice(&bytes[..(end - offset) as usize]);
-        let (mut repaired_count, mut damaged_offset) = (0, None);
+        let (mut repaired_count, mut damaged_offset, mut has_searched) = (0, None, false);
         for (index, block) in layout.split_blocks(indexes.start, &patched) {
             let block_offset = layout.locate_bytes(index..index + 1).start;
             let mut local = vec![0; block.len()];
@@ -164,15 +165,23 @@ impl ArchiveReader {
             if is_readable && hashes.matches_block(index, &local) {
                 continue;
             }
-            if !hashes.matches_block(index, block) {
+            let block = match hashes.matches_block(index, block) {
+                true => Some(block.to_vec()),
+                // The scrub asks for each later block again, so one search per reply suffices.
+                false if std::mem::replace(&mut has_searched, true) => None,
+                false => {
+                    segments.damaged_copies.lock().combine_block(hashes, index, [&local, block])
+                }
+            };
+            let Some(block) = block else {
                 damaged_offset.get_or_insert(block_offset);
                 continue;
-            }
+            };
             if *is_accepted && is_readable {
                 let name = format!("{REPLACED_BLOCK_PREFIX}{block_offset}");
                 crate::replace_file(&*segments.file_system, &name, &local)?;
             }
-            segments.repair_at(block_offset, block)?;
+            segments.repair_at(block_offset, &block)?;
             repaired_count += 1;
         }
         segments.sync()?;

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 
+use super::block_copies::BlockCopies;
 use super::block_hashes::{self, InstalledHashes};
 use super::frame::{Frame, FrameError, HEADER_LEN, get_frame_len};
 use super::record::{
@@ -56,6 +57,7 @@ pub struct Segments {
     /// By offset, the placeholders that reads return in the place of the files' damaged bytes.
     overlays: RwLock<BTreeMap<u64, Vec<u8>>>,
     installed_hashes: RwLock<Option<InstalledHashes>>,
+    pub damaged_copies: Mutex<BlockCopies>,
 }
 
 #[derive(Default)]
@@ -81,6 +83,7 @@ impl Segments {
             misplaced: Mutex::default(),
             overlays: RwLock::default(),
             installed_hashes: RwLock::default(),
+            damaged_copies: Mutex::default(),
         }
     }
 

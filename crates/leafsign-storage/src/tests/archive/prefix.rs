@@ -261,6 +261,56 @@ fn repairs_copies_that_differ_in_many_adjacent_blocks() {
     }));
 }
 
+/// The first block has the records below index 51.
+fn create_replicas_with_one_block<const COUNT: usize>() -> [Replica; COUNT] {
+    [(); COUNT].map(|()| Replica::create_verified(1 << 20))
+}
+
+#[test]
+fn combines_two_copies_of_a_block_unless_both_lack_one_record() {
+    let cases: [(&[u64], &[u64], bool); 4] = [
+        (&[20], &[22], true),
+        (&[22], &[20], true),
+        (&[10, 30], &[20, 40], true),
+        (&[20], &[21], false),
+    ];
+    for (local_indexes, peer_indexes, is_repairable) in cases {
+        let [local, peer] = create_replicas_with_one_block();
+        let intact = local.read_prefix();
+        local_indexes.iter().for_each(|index| local.misplace_records(0, *index, 2));
+        peer_indexes.iter().for_each(|index| peer.misplace_records(0, *index, 2));
+        let expected = if is_repairable { intact } else { local.read_prefix() };
+        local.repair_from(&peer.archive.create_reader());
+        assert!(local.read_prefix() == expected, "{local_indexes:?} and {peer_indexes:?}");
+        local.assert_hides_nothing();
+    }
+}
+
+#[test]
+fn combines_three_copies_of_a_block() {
+    let cases: [fn(usize, &Replica); 3] = [
+        // Each pair of copies lacks a record.
+        |index, replica| {
+            let targets = [[10, 20], [20, 30], [10, 30]][index];
+            targets.into_iter().for_each(|target| replica.misplace_records(0, target, 1))
+        },
+        // Adjacent sectors leave no gap between the differences.
+        |index, replica| replica.write_bytes(512 * (1 + index as u64), &[0xa5; 512]),
+        // The copies differ in more parts than a search combines.
+        |index, replica| {
+            (1 + index as u64..50).step_by(3).for_each(|it| replica.misplace_records(0, it, 1))
+        },
+    ];
+    for (case_index, damage) in cases.into_iter().enumerate() {
+        let replicas = create_replicas_with_one_block::<3>();
+        let expected = replicas[0].read_prefix();
+        replicas.iter().enumerate().for_each(|(index, replica)| damage(index, replica));
+        replicas[1..].iter().for_each(|it| replicas[0].repair_from(&it.archive.create_reader()));
+        assert!(replicas[0].read_prefix() == expected, "case {case_index}");
+        replicas[0].assert_intact();
+    }
+}
+
 #[test]
 fn no_repair_replaces_a_block_that_every_copy_lacks() {
     assert!(!repairs_three_replicas(|index, replica| replica.misplace_records(
