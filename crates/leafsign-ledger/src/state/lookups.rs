@@ -136,6 +136,9 @@ impl LedgerState {
         let PartialLookup { lookup, unknown_offset } = result?;
         match (&item.verdict, lookup, unknown_offset) {
             (Verdict::Bind(_), Lookup::Unbound, _) => Ok(None),
+            // A replay can find a misplaced copy of the binding that it appends. Any other binding's
+            // leaf is spent, so `spend_leaf` refuses this verdict.
+            (Verdict::Bind(leaf), Lookup::Bound { leaf: found }, _) if *leaf == found => Ok(None),
             (Verdict::Rebind(_), Lookup::Unbound | Lookup::Unusable { .. }, Some(offset)) => {
                 Err(records.report_lost_record(offset).into())
             }

@@ -77,6 +77,11 @@ impl Leaves {
         unspent
     }
 
+    pub fn is_unspent(&self, leaf: u64) -> bool {
+        let leased = self.leases.values().flat_map(|lease| lease.ranges.iter());
+        leaf >= self.frontier || self.returned.iter().chain(leased).any(|it| it.contains(&leaf))
+    }
+
     pub fn spend_leaf(&mut self, request: LeaseRequest, certified_end: u64) -> Option<u64> {
         if self
             .leases

@@ -34,6 +34,9 @@ impl State {
         for request in requests {
             let Some((team_id, key_id)) = self.authorize_request(&request) else { continue };
             let earlier = archive.find_binding(team_id.0, key_id.0, &request.request_id)?;
+            // A binding of an unspent leaf is a misplaced copy of a later record. Taking it for a
+            // retry would give each later request the leaf of its predecessor.
+            let earlier = earlier.filter(|it| !self.keys[&key_id].leaves.is_unspent(it.leaf_index));
             if let Some(binding) = self.bind_request(lease, (team_id, key_id), request, earlier) {
                 archive.append_binding(&binding)?;
                 self.extend_audit_chain(&encode(&AuditRecord::Binding {
