@@ -1,18 +1,23 @@
 //! The archives of the real releases, with misdirected writes from before their verification.
 
+mod lost_certificates;
 mod previous_release;
+mod replays;
+mod shared_blocks;
 
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use leafsign_client::{Client, ClientConfig};
 use leafsign_ledger::backup::Backup;
 use leafsign_ledger::state::BlobKind;
 use leafsign_ledger::storage::{OsFileSystem, Record, parse_records_at};
 use leafsign_testkit::cluster::{expect_success, wait_until};
 use serde_json::Value;
+use sha2::{Digest, Sha256};
 
-use crate::upgrade::fixture::Fixture;
+use crate::upgrade::fixture::{AnsweredRequest, Fixture};
 use crate::upgrade::test_releases;
 
 const BLOCK_LEN: usize = 4096;
@@ -67,13 +72,32 @@ fn misplace_binding(
     slot: usize,
     Misplacement { source, target, .. }: &Misplacement,
 ) {
+    change_records(fixture, slot, |records| records.copy_within(source.clone(), target.start));
+    remove_indexes(fixture, slot);
+}
+
+fn change_records(fixture: &Fixture, slot: usize, change: impl FnOnce(&mut [u8])) {
     let (path, header_len) = locate_records(fixture.get_data_directory(slot));
     let mut bytes = std::fs::read(&path).unwrap();
-    bytes[header_len..].copy_within(source.clone(), target.start);
+    change(&mut bytes[header_len..]);
     std::fs::write(path, bytes).unwrap();
+}
+
+fn remove_indexes(fixture: &Fixture, slot: usize) {
     fixture.run_shell(&format!(
         "cd cluster/data/ledger-{slot}; rm -f archive-index* archive-checksums"
     ));
+}
+
+/// Returns whether the retry of `request` gets its original signature, or `None` after an error.
+fn retry_request(fixture: &Fixture, request: &AnsweredRequest, timeout_ms: u64) -> Option<bool> {
+    let mut config = ClientConfig::load(fixture.get_path().join("cluster/client.toml")).unwrap();
+    (config.token, config.timeout_ms) =
+        (fixture.manifest.tokens[&request.team].clone(), timeout_ms);
+    let (runtime, client) = (tokio::runtime::Runtime::new().unwrap(), Client::new(config).unwrap());
+    let message = request.message.clone().into_bytes();
+    let reply = runtime.block_on(client.sign(&request.key, Some(&request.request_id), message));
+    Some(hex::encode(Sha256::digest(reply.ok()?.bytes)) == request.signature_sha256)
 }
 
 fn get_status(fixture: &Fixture) -> Value {
@@ -231,14 +255,8 @@ fn only_copy_that_fails_needs_an_acceptance(release: &str) {
     fixture.run("team resume suspended");
     let manifest = fixture.read_manifest("backup");
     fixture.check_retries(manifest.requests.iter().filter(|it| it.request_id != request_id));
-    // No export verifies after an acceptance, so the leaves are compared with the manifest.
-    let (runtime, client) =
-        (tokio::runtime::Runtime::new().unwrap(), fixture.create_client("build"));
-    for key in KEYS {
-        let leaf = runtime.block_on(client.sign(key, None, b"new".to_vec())).unwrap().leaf_index;
-        let mut earlier = fixture.manifest.requests.iter().filter(|request| request.key == key);
-        assert!(earlier.all(|request| request.leaf_index != leaf), "{key} signed with leaf {leaf}");
-    }
+    // No export verifies after an acceptance.
+    fixture.sign_with_new_leaves(&KEYS);
     assert!(fixture.run("audit search").contains("accept the archive's first"));
     assert!(fixture.run_failing("cluster accept-archive").contains("nothing to accept"));
     fixture.run("cluster backup --output-directory accepted");
@@ -262,4 +280,21 @@ fn verify_backup_reports_an_overwritten_blob_once_the_prefix_is_anchored() {
     });
     let error = fixture.run_failing("cluster verify-backup --backup damaged");
     assert!(error.contains("differ from the ledger's"), "{error}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the backup keeps the overwritten binding")]
+fn known_issue_backup_replaces_an_overwritten_binding_that_it_copied_earlier() {
+    let fixture = Fixture::extract("0.3.0", "killed");
+    create_damaged_backup(&fixture);
+    let _dev = fixture.start_dev("--nothing-lost", "ready");
+    wait_for_anchor(&fixture);
+    fixture.run("cluster backup --output-directory damaged");
+    let output = fixture.create_command("cluster verify-backup --backup damaged").output().unwrap();
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !error.contains("records in it were overwritten"),
+        "known issue: the backup keeps the overwritten binding"
+    );
+    assert!(output.status.success(), "{error}");
 }
