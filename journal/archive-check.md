@@ -20,7 +20,8 @@ A true binding's leaf is spent, so a binding of an unspent leaf is misplaced. Th
 The check of a logged `Bind` passes a binding of the same message and leaf, and `spend_leaf` still refuses that leaf if it is spent. The replicas then agree, and the intact copy repairs the others.
 
 **Open:** the opposite shift. If a binding of 0.1.0 is overwritten on a majority, and the log after the checkpoint has its retry, the replay binds it again, and each later request gets its successor's leaf.
-The chain then fails, so nothing signs before an acceptance.
+The chain then fails, so nothing signs before an acceptance. `known_issue_replay_spends_no_leaf_on_the_retry_of_an_overwritten_binding` shows the extra leaf; the reuse is inferred.
+A fix could compare the replay's records with those that the release appended, or void the replayed bindings at an acceptance.
 
 ## Other damage in one block on every replica
 
