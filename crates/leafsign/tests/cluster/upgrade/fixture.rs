@@ -215,8 +215,9 @@ impl Fixture {
             let mut used_leaves = BTreeSet::from_iter(earlier.map(|request| request.leaf_index));
             let (highest_leaf, mut first_leaf) = (used_leaves.last().copied(), None);
             while first_leaf.is_none() || used_leaves.last().copied() == highest_leaf {
-                let leaf =
-                    runtime.block_on(client.sign(key, None, b"new".to_vec())).unwrap().leaf_index;
+                // The request ID derives from the message, so a repeated message would be a retry.
+                let message = format!("new-{}", used_leaves.len()).into_bytes();
+                let leaf = runtime.block_on(client.sign(key, None, message)).unwrap().leaf_index;
                 assert!(used_leaves.insert(leaf), "{key} signed twice with leaf {leaf}");
                 first_leaf.get_or_insert(leaf);
             }
