@@ -286,6 +286,8 @@ fn seal_after_a_rollback_of_the_store() -> RecordedCluster {
     let builder = create_builder().ledger_toml("timing.max_clock_error_ms = 2000");
     let mut recorded = RecordedCluster::start_with(builder);
     recorded.run_shell("leafsign key create idle --params h10w4/h10w4 --max-rate 100");
+    // Without the heads, only a later entry proves that the key's creation was committed.
+    recorded.run_shell("leafsign key status idle");
     let cluster = &recorded.fixture.cluster;
     let (store_directory, store_copy) =
         (cluster.get_store_directory(), cluster.directory().join("store-copy"));

@@ -431,7 +431,7 @@ pub(super) mod tests {
             status.unretired_stores.0 = ["s3://used", "s3://left"].map(create_store).into();
         });
         let warnings = list_warnings(&[], &[row.status.as_ref().unwrap()], &[], &[]).join("\n");
-        assert!(warnings.contains("old store s3://left"), "{warnings}");
-        assert!(!warnings.contains("old store s3://used"), "{warnings}");
+        assert!(warnings.contains("former store s3://left"), "{warnings}");
+        assert!(!warnings.contains("former store s3://used"), "{warnings}");
     }
 }
