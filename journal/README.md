@@ -87,6 +87,8 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [The models of the generations](generations-model.md).
 - [Generations on real processes](generations-check.md).
+- [Archive verification and lost records on real processes](archive-check.md).
+- [The migration on real processes](migration-check.md), with a review of changed checks.
 - [Model checking heads](heads-model.md).
 - [Model checking the ledger's protocols](model.md). Four of its seven models are **replaced** by [those of heads](heads-model.md).
 - [Simulating the production code](simulator.md).
@@ -170,6 +172,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A signer's mark from another cluster sealed the ledger](bug-signer-from-another-cluster.md).
 - [One request put every replica in a crash loop](bug-size-limit-after-proposal.md).
 - [The documents contradicted each other](bug-documents-contradict.md).
+- [A report from before a clock gap counted as a witness](bug-stale-witness.md).
 - [Slow stores stopped signing](bug-slow-stores.md).
 - [A replica briefly reports intact stores as lost](bug-transient-seal.md).
 - [Very lossy or slow links stopped signing](bug-impaired-links.md).

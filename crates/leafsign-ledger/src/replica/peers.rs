@@ -71,6 +71,16 @@ impl Peers {
         self.peers.get(&slot)
     }
 
+    /// Counts no peer as a witness (S7), or as confirmed by one, until its next report.
+    pub fn discard_witness_claims(&mut self) {
+        for status in self.peers.values_mut().map(|peer| &mut peer.report.status) {
+            status.disk.has_continuous_uptime = false;
+            if let Some(head) = &mut status.head.0 {
+                head.is_confirmed = false;
+            }
+        }
+    }
+
     /// Returns the last report of every peer ever heard.
     pub fn list_known(&self) -> impl Iterator<Item = &Peer> + Clone {
         self.peers.values()

@@ -113,6 +113,13 @@ impl Signers {
         self.connections.insert(id, (now, connection));
     }
 
+    /// Counts no signer as a witness (S7) until its next heartbeat.
+    pub fn discard_witness_claims(&mut self) {
+        for (_, connection) in self.connections.values_mut() {
+            connection.has_continuous_uptime = false;
+        }
+    }
+
     pub fn remove_timed_out(&mut self, now: Duration) {
         self.connections.retain(|_, (heartbeat_time, _)| now < *heartbeat_time + NODE_TIMEOUT);
     }

@@ -19,10 +19,12 @@ fn status_and_503_name_a_step_of_all_clocks() {
         let mut command = node.create_command();
         command.env("LD_PRELOAD", library.trim()).env("FAKETIME_TIMESTAMP_FILE", &offset_path);
         node.kill();
-        node.spawn(command.env("FAKETIME_CACHE_DURATION", "1").env("DONT_FAKE_MONOTONIC", "1"));
+        // With a cache, a signer could step later than the replicas, and be their witness until then.
+        node.spawn(command.env("FAKETIME_NO_CACHE", "1").env("DONT_FAKE_MONOTONIC", "1"));
         cluster.wait_for_replicas();
         cluster.wait_until_ready();
     }
+    // The replicas still have the killed signers' last heartbeats, which must not count after the step.
     let new_path = offset_path.with_extension("new");
     std::fs::write(&new_path, "+30s").unwrap();
     std::fs::rename(new_path, offset_path).unwrap();
