@@ -500,16 +500,16 @@ fn freezes_keys_when_only_a_replica_proves_the_lost_history() {
     assert_eq!(list_suspect_names(&statuses)[..1], [MAIN_KEY]);
 }
 
-/// Runs `continue_snapshot` twice, and `WITNESS` sees only the first history. The second one is longer,
+/// Continues one snapshot twice, and `WITNESS` sees only the first history. The second one is longer,
 /// and a restore keeps neither. Returns whether `WITNESS` then seals the ledger.
-fn is_sealed_after_two_histories(continue_snapshot: Scenario) -> bool {
+fn is_sealed_after_two_histories([start_first, start_second]: [Scenario; 2]) -> bool {
     run_to_result(|world| {
         world.inject_fault(Fault::TakeSnapshot);
         kill(world, vec![WITNESS], 500);
-        continue_snapshot(world)?;
+        start_first(world)?;
         append_entries(world, 20)?;
         kill(world, vec![WITNESS], 30_000);
-        continue_snapshot(world)?;
+        start_second(world)?;
         append_entries(world, 40)?;
         restore_with_intact_stores(world, 0)?.expect("nothing shows the rollback");
         world.run_for(25_000)?;
@@ -540,12 +540,23 @@ fn revert_memory(world: &mut World, lag_duration_ms: u64) -> Outcome {
     Ok(())
 }
 
+/// The reports in the snapshot are no witnesses after the gap, so the operator must confirm (S7).
+fn revert_memory_with_clock_gap(world: &mut World) -> Outcome {
+    revert_memory(world, 0)?;
+    wait_for_seal(world)?;
+    recover_nothing_lost(world)
+}
+
 #[test]
 fn shows_limit_of_a_lost_mark_whose_position_the_stores_passed() {
-    let scenarios: [Scenario; 3] =
-        [restore_disks, |world| revert_memory(world, 0), |world| revert_memory(world, 60_000)];
-    for (index, continue_snapshot) in scenarios.into_iter().enumerate() {
-        assert!(!is_sealed_after_two_histories(continue_snapshot), "scenario {index}");
+    // The first revert follows the snapshot too soon for a clock gap.
+    let scenarios: [[Scenario; 2]; 3] = [
+        [restore_disks; 2],
+        [|world| revert_memory(world, 0), revert_memory_with_clock_gap],
+        [|world| revert_memory(world, 60_000); 2],
+    ];
+    for (index, pair) in scenarios.into_iter().enumerate() {
+        assert!(!is_sealed_after_two_histories(pair), "scenario {index}");
     }
 }
 
