@@ -220,6 +220,12 @@ impl Segments {
         while offset < starts.end {
             let max_len = ((starts.end - offset) as usize + SCAN_MARGIN_LEN).min(SCAN_READ_LEN);
             let bytes = self.read_first_frame(offset, self.get_flushed_len(), max_len)?;
+            if bytes.is_empty() {
+                return Err(StorageError::InvalidArgument(format!(
+                    "a scan to offset {} passes the flushed length {offset}",
+                    starts.end
+                )));
+            }
             let base_offset = offset;
             for item in parse_records_at(&bytes, base_offset) {
                 match item {

@@ -248,3 +248,10 @@ fn repairs_the_first_records_of_a_placeholder_whose_last_record_the_peer_lacks()
     let is_equal = read_file(&disk, FIRST_SEGMENT) == read_file(&peer_disk, FIRST_SEGMENT);
     assert!(is_equal, "a placeholder overwrote the damaged blob");
 }
+
+#[test]
+fn finds_no_placeholder_after_the_end_of_the_archive() {
+    let (disk, len) = create_filled_disk(BINDING_COUNT);
+    let archive = open_archive(&disk, len).unwrap();
+    assert_eq!(archive.create_reader().read_placeholder_suffix(len + 1), None);
+}
