@@ -1,33 +1,18 @@
 //! What the status, a 503 and the commands say about the clocks and the stores.
 
-use std::process::Command;
-
-use leafsign_testkit::cluster::{Node, expect_failure, expect_success, wait_until};
+use leafsign_testkit::cluster::{Node, expect_failure, wait_until};
 
 use crate::recovery_fixture::{RecordedCluster, Runbook, list_directory_stores};
 use crate::signing_fixture::create_builder;
+use crate::witnesses::SteppedClock;
 
 #[test]
 fn status_and_503_name_a_step_of_all_clocks() {
     let mut recorded = RecordedCluster::start();
     let cluster = &recorded.fixture.cluster;
-    let offset_path = cluster.directory().join("clock-offset");
-    std::fs::write(&offset_path, "+0").unwrap();
-    let library =
-        expect_success(Command::new("faketime").args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]));
-    for node in cluster.list_nodes() {
-        let mut command = node.create_command();
-        command.env("LD_PRELOAD", library.trim()).env("FAKETIME_TIMESTAMP_FILE", &offset_path);
-        node.kill();
-        // With a cache, a signer could step later than the replicas, and be their witness until then.
-        node.spawn(command.env("FAKETIME_NO_CACHE", "1").env("DONT_FAKE_MONOTONIC", "1"));
-        cluster.wait_for_replicas();
-        cluster.wait_until_ready();
-    }
+    let clock = SteppedClock::install(cluster, cluster.list_nodes());
     // The replicas still have the killed signers' last heartbeats, which must not count after the step.
-    let new_path = offset_path.with_extension("new");
-    std::fs::write(&new_path, "+30s").unwrap();
-    std::fs::rename(new_path, offset_path).unwrap();
+    clock.set_offset("+30s");
 
     let expected = "stepped by +30 s";
     let status = recorded.wait_for_status("sealed", expected);

@@ -57,3 +57,4 @@ mod store_addresses;
 mod store_certificates;
 mod token_ids;
 mod upgrade;
+mod witnesses;

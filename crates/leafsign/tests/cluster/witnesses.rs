@@ -1,0 +1,140 @@
+//! Which nodes count as witnesses after a clock gap (S7).
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use leafsign_testkit::cluster::{Cluster, Node, expect_success, wait_until};
+use tokio::time::timeout;
+
+use crate::recovery_fixture::RecordedCluster;
+use crate::signing_fixture::{Fixture, create_builder};
+
+/// A wall clock that several nodes share. Their monotonic clocks are unchanged.
+pub struct SteppedClock {
+    offset_path: PathBuf,
+}
+
+impl SteppedClock {
+    /// Restarts `nodes` with this clock, one at a time.
+    pub fn install<'a>(cluster: &Cluster, nodes: impl IntoIterator<Item = &'a Node>) -> Self {
+        let clock = Self { offset_path: cluster.directory().join("clock-offset") };
+        clock.set_offset("+0");
+        let arguments = ["-m", "-f", "+0", "printenv", "LD_PRELOAD"];
+        let library = expect_success(Command::new("faketime").args(arguments));
+        for node in nodes {
+            let mut command = node.create_command();
+            command.env("LD_PRELOAD", library.trim());
+            command.env("FAKETIME_TIMESTAMP_FILE", &clock.offset_path);
+            node.kill();
+            // With a cache, a signer could step later than the replicas, and be their witness until then.
+            node.spawn(command.env("FAKETIME_NO_CACHE", "1").env("DONT_FAKE_MONOTONIC", "1"));
+            cluster.wait_for_replicas();
+            cluster.wait_until_ready();
+        }
+        clock
+    }
+
+    /// Steps the clock to `offset` from the real time, such as `+30s`.
+    pub fn set_offset(&self, offset: &str) {
+        let new_path = self.offset_path.with_extension("new");
+        std::fs::write(&new_path, offset).unwrap();
+        std::fs::rename(new_path, &self.offset_path).unwrap();
+    }
+}
+
+#[test]
+fn last_report_of_a_killed_replica_is_no_witness_after_a_clock_step() {
+    // With a single store, H10 would prevent the election even with a witness.
+    let directory = tempfile::tempdir().unwrap();
+    let mut recorded = RecordedCluster::start_with_directories(directory.path());
+    let cluster = &recorded.fixture.cluster;
+    let clock = SteppedClock::install(cluster, cluster.list_nodes());
+    // The heartbeats of the killed signers time out, so that only a replica's report is stale.
+    sleep(Duration::from_secs(2));
+    cluster.get_ledger((cluster.wait_for_leader() + 1) % 3).kill();
+    clock.set_offset("+30s");
+    assert_eq!(wait_for_final_state(cluster), "sealed");
+    recorded.wait_until_sealed("stepped by +30 s");
+    recorded.run_shell("leafsign recover --nothing-lost");
+    recorded.fixture.cluster.wait_until_ready();
+    recorded.assert_nothing_lost();
+}
+
+#[test]
+fn running_signers_are_witnesses_after_a_pause_of_all_replicas() {
+    let builder = create_builder().ledger_toml("timing.max_pause_ms = 2000");
+    let mut recorded = RecordedCluster::start_with(builder);
+    let epoch = recorded.get_epoch();
+    let replicas = &recorded.fixture.cluster.ledgers;
+    replicas.iter().for_each(|node| node.pause());
+    sleep(Duration::from_secs(3));
+    replicas.iter().for_each(|node| node.resume());
+    recorded.assert_resumed(epoch);
+    for node in &recorded.fixture.cluster.ledgers {
+        assert!(node.read_log().contains("the clocks show a gap"));
+    }
+}
+
+#[test]
+fn running_signers_are_witnesses_after_a_step_of_the_replicas_clocks() {
+    // The step is a gap, but within `max_clock_error_ms` of the signers' clocks.
+    let builder = create_builder().ledger_toml("timing.max_pause_ms = 2000");
+    let mut recorded = RecordedCluster::start_with(builder);
+    let (epoch, cluster) = (recorded.get_epoch(), &recorded.fixture.cluster);
+    SteppedClock::install(cluster, &cluster.ledgers).set_offset("+5s");
+    for node in &cluster.ledgers {
+        wait_until("the replica logs the gap", || {
+            node.read_log().contains("the clocks show a gap").then_some(())
+        });
+    }
+    recorded.assert_resumed(epoch);
+}
+
+#[test]
+#[should_panic(expected = "known issue: no witness ran")]
+fn known_issue_queued_heartbeat_is_no_witness_after_a_pause_of_all_nodes() {
+    // The pause is a gap, but shorter than `max_clock_error_ms`.
+    let builder = create_builder()
+        .ledger_toml("timing.max_pause_ms = 2000")
+        .signer_toml("max_pause_ms = 2000");
+    let recorded = RecordedCluster::start_with(builder);
+    let cluster = &recorded.fixture.cluster;
+    // The signers' next heartbeats wait in the replicas' sockets.
+    cluster.ledgers.iter().for_each(|node| node.pause());
+    sleep(Duration::from_millis(500));
+    cluster.signers.iter().for_each(|node| node.pause());
+    sleep(Duration::from_secs(3));
+    cluster.ledgers.iter().for_each(|node| node.resume());
+    sleep(Duration::from_secs(2));
+    cluster.signers.iter().for_each(|node| node.resume());
+    assert_eq!(wait_for_final_state(cluster), "sealed", "known issue: no witness ran");
+}
+
+#[test]
+#[should_panic(expected = "known issue: no witness ran")]
+fn known_issue_queued_append_starts_no_uptime_after_a_clock_step() {
+    let recorded = RecordedCluster::start();
+    let Fixture { cluster, runtime, client, .. } = &recorded.fixture;
+    let clock = SteppedClock::install(cluster, cluster.list_nodes());
+    let follower = cluster.get_ledger((cluster.wait_for_leader() + 1) % 3);
+    // The leader's appends wait in the follower's socket.
+    follower.pause();
+    for _ in 0..4 {
+        let request = client.create_token("admin", None);
+        _ = runtime.block_on(async { timeout(Duration::from_millis(100), request).await });
+    }
+    cluster.list_nodes().for_each(|node| node.pause());
+    clock.set_offset("+30s");
+    cluster.list_nodes().for_each(|node| node.resume());
+    assert_eq!(wait_for_final_state(cluster), "sealed", "known issue: no witness ran");
+}
+
+/// Waits until the ledger is sealed or has a leader, and returns its state.
+fn wait_for_final_state(cluster: &Cluster) -> String {
+    wait_until("the ledger is sealed or has a leader", || {
+        let state = cluster.get_cluster_status()["state"].as_str()?.to_owned();
+        ["sealed", "ready", "degraded"].contains(&state.as_str()).then_some(state)
+    })
+}
