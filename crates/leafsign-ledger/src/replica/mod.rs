@@ -394,7 +394,7 @@ impl Replica {
             tracing::warn!(gap_ms, "the clocks show a gap, so the replica reads its head again");
             self.gate = CampaignGate::from_clock_gap(ClockGap::measure(earlier, now));
             // The monotonic clock may not have advanced, so reports from before the gap still look recent.
-            self.peers.discard_witness_claims();
+            self.peers.record_clock_gap(now.wall_time_ms);
             self.signers.discard_witness_claims();
             (self.timers, self.committed_at) = (Timers::default(), None);
             self.stores.invalidate_cached_head();

@@ -25,6 +25,8 @@ const MAX_LAG: Duration = Duration::from_millis(60);
 pub struct Peers {
     max_clock_error_ms: u64,
     started_at: Duration,
+    /// The wall time after this replica's latest clock gap, or 0.
+    gap_end_ms: u64,
     /// This process has sent the reports from `first_counter` to `counter`.
     first_counter: u64,
     counter: u64,
@@ -60,6 +62,7 @@ impl Peers {
         Self {
             max_clock_error_ms,
             started_at: monotonic,
+            gap_end_ms: 0,
             first_counter: wall_time_ms + 1,
             counter: wall_time_ms,
             peers: BTreeMap::new(),
@@ -72,13 +75,21 @@ impl Peers {
     }
 
     /// Counts no peer as a witness (S7), or as confirmed by one, until its next report.
-    pub fn discard_witness_claims(&mut self) {
+    pub fn record_clock_gap(&mut self, wall_time_ms: u64) {
+        self.gap_end_ms = wall_time_ms;
         for status in self.peers.values_mut().map(|peer| &mut peer.report.status) {
             status.disk.has_continuous_uptime = false;
             if let Some(head) = &mut status.head.0 {
                 head.is_confirmed = false;
             }
         }
+    }
+
+    /// Returns whether `slot`'s data from `wall_time_ms` may be old only from waiting in a queue.
+    /// Data from before a clock gap could commit an entry, and so make this replica a witness (S7).
+    pub fn accepts_delayed_data(&self, slot: Slot, wall_time_ms: u64) -> bool {
+        wall_time_ms >= self.gap_end_ms.saturating_sub(self.max_clock_error_ms)
+            && self.find_peer(slot).is_some_and(|peer| peer.clock_offset_ms.is_none())
     }
 
     /// Returns the last report of every peer ever heard.

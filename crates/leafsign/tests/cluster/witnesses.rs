@@ -113,8 +113,7 @@ fn known_issue_queued_heartbeat_is_no_witness_after_a_pause_of_all_nodes() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no witness ran")]
-fn known_issue_queued_append_starts_no_uptime_after_a_clock_step() {
+fn queued_append_starts_no_uptime_after_a_clock_step() {
     let recorded = RecordedCluster::start();
     let Fixture { cluster, runtime, client, .. } = &recorded.fixture;
     let clock = SteppedClock::install(cluster, cluster.list_nodes());
@@ -128,7 +127,7 @@ fn known_issue_queued_append_starts_no_uptime_after_a_clock_step() {
     cluster.list_nodes().for_each(|node| node.pause());
     clock.set_offset("+30s");
     cluster.list_nodes().for_each(|node| node.resume());
-    assert_eq!(wait_for_final_state(cluster), "sealed", "known issue: no witness ran");
+    assert_eq!(wait_for_final_state(cluster), "sealed");
 }
 
 /// Waits until the ledger is sealed or has a leader, and returns its state.
