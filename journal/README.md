@@ -92,6 +92,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Model checking heads](heads-model.md).
 - [Model checking the ledger's protocols](model.md). Four of its seven models are **replaced** by [those of heads](heads-model.md).
 - [Simulating the production code](simulator.md).
+- [Fresh seeds after the generations](fresh-seeds-0.5.0.md).
 - [What the simulator accepts](simulator-exemptions.md).
 - [Fault runs and the history checker](fault-runs.md).
 - [One process per cluster test](test-isolation.md).
