@@ -1,5 +1,6 @@
 //! The library behind `leafsign bench`: [`workload`] creates keys and teams, [`load`] signs with
-//! them and writes a [`history`], and [`check`] turns histories into a [`report`].
+//! them and writes a [`history`], and [`check`] turns histories into a [`report`]. Other load
+//! generators share its [`traffic`].
 
 #![forbid(unsafe_code)]
 
@@ -8,5 +9,6 @@ pub mod history;
 pub mod load;
 pub mod report;
 pub mod signature;
+pub mod traffic;
 mod violation;
 pub mod workload;

@@ -13,11 +13,11 @@ use leafsign_protocol::http::{CreateKeyBody, DEFAULT_PARAMS};
 use serde::{Deserialize, Serialize};
 
 use crate::history::KeyInfo;
+use crate::traffic::list_teams_of_key;
 
 /// As [`WorkloadSpec::params`], it gives the keys several parameter sets.
 pub const MIXED_PARAMS: &str = "mixed";
 const VERSION: u32 = 1;
-const MIN_TEAMS_PER_KEY: usize = 8;
 const TEAM_CONCURRENCY: usize = 64;
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const READY_TIMEOUT: Duration = Duration::from_secs(600);
@@ -85,16 +85,13 @@ impl Workload {
     ) -> Result<Self> {
         let existing_keys: HashMap<_, _> =
             admin.list_keys().await?.into_iter().map(|key| (key.name.clone(), key)).collect();
-        let teams_per_key =
-            spec.team_count.div_ceil(spec.key_count).max(MIN_TEAMS_PER_KEY).min(spec.team_count);
         let create_key = async |index: usize| {
             let params = spec.get_params(index);
             let name = format!("{}-{}-{index:04}", spec.name_prefix, params.replace('/', "-"));
             let status = ensure_key(admin, spec, &name, params, existing_keys.get(&name)).await;
             let status = status.with_context(|| format!("cannot set up key {name}"))?;
             on_key_ready();
-            let teams = (index * teams_per_key..).take(teams_per_key);
-            let teams = teams.map(|team| (team % spec.team_count) as u32).collect();
+            let teams = list_teams_of_key(index, spec.key_count, spec.team_count);
             anyhow::Ok((
                 index,
                 WorkloadKey { name, public_key: hex::decode(status.public_key)?, teams },

@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_distr::{Exp1, Zipf};
 
 use super::options::LoadOptions;
+use crate::traffic::KeyDistribution;
 use crate::workload::Workload;
 
 const POOL_LEN: usize = 4096;
@@ -27,6 +28,7 @@ pub struct Call {
 pub struct Arrivals<'a> {
     workload: &'a Workload,
     options: &'a LoadOptions,
+    keys: KeyDistribution,
     rng: StdRng,
     /// The time that the calls so far would have taken without a warm-up.
     time_s: f64,
@@ -44,7 +46,8 @@ pub struct RetryPool {
 impl<'a> Arrivals<'a> {
     pub fn new(workload: &'a Workload, options: &'a LoadOptions) -> Self {
         let rng = StdRng::seed_from_u64(options.seed);
-        Self { workload, options, rng, time_s: 0.0, next_sequence: 0 }
+        let keys = options.create_key_distribution(workload);
+        Self { workload, options, keys, rng, time_s: 0.0, next_sequence: 0 }
     }
 
     /// Returns the next call with its time from the start of the warm-up, and whether to send a retry instead.
@@ -58,7 +61,7 @@ impl<'a> Arrivals<'a> {
             false => self.time_s + warm_up_s / 2.0,
         });
         let measured_time = time.saturating_sub(self.options.warm_up);
-        let key = draw_key(self.workload, self.options, measured_time, &mut self.rng);
+        let key = self.keys.draw_key(measured_time, &mut self.rng);
         let teams = &self.workload.keys[key].teams;
         let team = teams[draw_rank(teams.len(), self.options.skew, &mut self.rng)];
         let call = Call {
@@ -69,24 +72,6 @@ impl<'a> Arrivals<'a> {
         };
         self.next_sequence += self.options.batch_len as u64;
         (time, call, self.rng.random_bool(self.options.retry_share))
-    }
-}
-
-/// Draws a key's index. In each `hot_key_period` after the first, one of the coldest keys swaps
-/// its rank with the hottest.
-pub fn draw_key(
-    workload: &Workload,
-    options: &LoadOptions,
-    time: Duration,
-    rng: &mut impl Rng,
-) -> usize {
-    let key_count = workload.keys.len();
-    let period_index = time.div_duration_f64(options.hot_key_period) as usize;
-    let hot_key = (key_count - period_index % key_count) % key_count;
-    match draw_rank(key_count, options.skew, rng) {
-        0 => hot_key,
-        rank if rank == hot_key => 0,
-        rank => rank,
     }
 }
 

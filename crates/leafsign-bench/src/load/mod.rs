@@ -25,7 +25,7 @@ use leafsign_protocol::limits::check_request_id;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use self::arrivals::{Arrivals, Call, RetryPool, draw_key};
+use self::arrivals::{Arrivals, Call, RetryPool};
 use self::callers::Caller;
 pub use self::options::{ClientKind, LoadOptions};
 use self::recorder::{Completion, Recorder};
@@ -213,13 +213,13 @@ impl Load {
 
     /// Reads the status of keys in proportion to their traffic, until the future is dropped.
     async fn sample_status(&self, admin: &Client, readings: &mut Vec<Reading>) -> Duration {
+        let keys = self.options.create_key_distribution(&self.workload);
         loop {
             tokio::time::sleep(STATUS_INTERVAL).await;
             if self.options.is_probe {
                 continue;
             }
-            let key =
-                draw_key(&self.workload, &self.options, self.start.elapsed(), &mut rand::rng());
+            let key = keys.draw_key(self.start.elapsed(), &mut rand::rng());
             let start = Instant::now();
             if let Ok(status) = admin.get_key(&self.workload.keys[key].name).await {
                 readings.push(Reading { key, interval: start..Instant::now(), status });

@@ -7,6 +7,8 @@ use std::time::Duration;
 use jiff::Timestamp;
 
 use super::plain::HttpVersion;
+use crate::traffic::{DEFAULT_SKEW, KeyDistribution};
+use crate::workload::Workload;
 
 /// The calls per second that keep a caller's thread about a third busy.
 const KEPT_CONNECTION_RATE_PER_THREAD: f64 = 4000.0;
@@ -66,7 +68,7 @@ impl LoadOptions {
             label: "all".into(),
             id_prefix: format!("{:012x}", rand::random::<u64>() >> 16),
             seed: rand::random(),
-            skew: 1.2,
+            skew: DEFAULT_SKEW,
             hot_key_period: duration / 3,
             retry_share: 0.02,
             batch_len: 1,
@@ -86,6 +88,10 @@ impl LoadOptions {
             ClientKind::Http1 => Some(HttpVersion::Http1),
             _ => Some(HttpVersion::Http2),
         }
+    }
+
+    pub(super) fn create_key_distribution(&self, workload: &Workload) -> KeyDistribution {
+        KeyDistribution::new(workload.keys.len(), self.skew, self.hot_key_period)
     }
 
     pub(super) fn count_caller_threads(&self) -> usize {

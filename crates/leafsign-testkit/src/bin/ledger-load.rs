@@ -1,15 +1,20 @@
 //! Loads a ledger with stand-in signers, and prints its rate and latency.
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
+use leafsign_bench::traffic::TrafficOptions;
 use leafsign_lms::{HashFamily, KeyParams};
 use leafsign_protocol::TokenHash;
 use leafsign_protocol::http::DEFAULT_PARAMS;
 use leafsign_testkit::stand_ins::{Demand, Fleet, StandInConfig, Statistics};
+use rustix::time::{ClockId, clock_gettime};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Loads a bootstrapped ledger that has no real signer running and no real key.
 #[derive(Parser)]
@@ -33,12 +38,16 @@ struct Args {
     signers: NonZeroUsize,
     #[arg(long, default_value = "16")]
     keys: NonZeroUsize,
-    /// At most one per key
     #[arg(long, default_value = "300")]
     teams: NonZeroUsize,
     /// Of new keys; a top tree of h15w2 is created 16 times as fast
     #[arg(long, default_value = DEFAULT_PARAMS)]
     params: String,
+    /// Seconds after which a cold key becomes the hottest
+    #[arg(long, value_name = "SECONDS", default_value = "10")]
+    hot_key_period: NonZeroU64,
+    #[command(flatten)]
+    traffic: TrafficOptions,
     /// Submit to this slot; by default the stand-ins spread over the replicas
     #[arg(long, value_name = "SLOT")]
     home: Option<usize>,
@@ -63,12 +72,14 @@ async fn main() -> Result<()> {
         key_count: args.keys.get(),
         team_count: args.teams.get(),
         params: KeyParams::parse(&args.params, HashFamily::Sha256)?,
+        traffic: args.traffic,
+        hot_key_period: Duration::from_secs(args.hot_key_period.get()),
         home_slot: args.home,
     })
     .await?;
 
     println!(
-        "step              bindings/s  batches/s  entries/s  p50 ms  p99 ms  p99.9 ms   max ms  resubmitted"
+        "step              bindings/s  batches/s  entries/s  p50 ms  p99 ms  p99.9 ms   max ms  logins/s  missed/s  resubmitted"
     );
     let mut interval = tokio::time::interval(Duration::from_secs(1));
     for demand in args.steps {
@@ -95,6 +106,9 @@ async fn main() -> Result<()> {
         "{binding_count} bindings, but `spent` grew by {spent}"
     );
     println!("{binding_count} bindings, each with its own leaf; `spent` grew by {spent}");
+    let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))?;
+    let cpu_us = cpu_time.as_secs_f64() * 1e6 / binding_count as f64;
+    println!("the generator used {cpu_us:.2} µs of CPU per binding");
     Ok(())
 }
 
@@ -102,10 +116,12 @@ fn print_row(name: &str, statistics: &Statistics, first_log_index: u64, seconds:
     let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0]
         .map(|quantile| statistics.latencies_us.value_at_quantile(quantile) as f64 / 1000.0);
     println!(
-        "{name:17} {:10} {:10} {:10} {p50:7.1} {p99:7.1} {p999:9.1} {max:8.1}  {:?}",
+        "{name:17} {:10} {:10} {:10} {p50:7.1} {p99:7.1} {p999:9.1} {max:8.1} {:9} {:9}  {:?}",
         statistics.latencies_us.len() / seconds,
         statistics.batch_count / seconds,
         (statistics.log_index - first_log_index) / seconds,
+        statistics.login_count / seconds,
+        statistics.missed_login_count / seconds,
         statistics.resubmissions
     );
 }

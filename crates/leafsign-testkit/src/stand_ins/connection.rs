@@ -8,11 +8,12 @@ use bytes::Bytes;
 use leafsign_lms::TreeSecret;
 use leafsign_process::SystemClock;
 use leafsign_protocol::Priority;
+use leafsign_protocol::operation::replace_start_time;
 use leafsign_protocol::signer::{
     HeartbeatReply, Outcome, Readiness, ReplicaFrame, ReplicaMessage, SignerCommand,
     SignerEvidence, SignerHeartbeat, SignerMessage, Submission, has_stored_leaves,
 };
-use leafsign_protocol::{Mark, SessionId, Slot, decode, encode};
+use leafsign_protocol::{Appended, Mark, SessionId, Slot, decode, encode};
 use leafsign_signer::core::HEARTBEAT_INTERVAL;
 use leafsign_transport::{Credentials, Link};
 use tokio::sync::mpsc;
@@ -28,6 +29,8 @@ pub struct Connection {
     pub evidence: SignerEvidence,
     /// Leaves of tree jobs to ask for in each heartbeat.
     pub job_capacity: u32,
+    /// The start time for a new admin call, by the latest heartbeat reply.
+    ledger_time_ms: u64,
     links: Vec<Link>,
     frames: mpsc::UnboundedReceiver<(usize, Bytes)>,
     heartbeats: Interval,
@@ -74,6 +77,7 @@ impl Connection {
                 mark_time_ms: 0,
             },
             job_capacity: 0,
+            ledger_time_ms: 0,
             links: ledgers.iter().enumerate().map(connect_link).collect(),
             frames,
             heartbeats,
@@ -104,6 +108,11 @@ impl Connection {
             self.links[home].send(encode(&message), Priority::Log);
         }
         self.counter
+    }
+
+    /// Returns an operation ID as a signer derives it from a client's call.
+    pub fn generate_operation_id(&self) -> u128 {
+        replace_start_time(rand::random(), self.ledger_time_ms)
     }
 
     /// Submits `command` until `accept` returns a value for its outcome.
@@ -154,7 +163,9 @@ impl Connection {
                 return Ok(Some((sequence, outcome)));
             }
             ReplicaMessage::Heartbeat(reply) => self.handle_heartbeat(slot, reply),
-            ReplicaMessage::Declined { .. } => self.ready_at[slot] = None,
+            ReplicaMessage::Declined { is_queue_full: Appended(false), .. } => {
+                self.ready_at[slot] = None
+            }
             _ => {}
         }
         Ok(None)
@@ -178,6 +189,7 @@ impl Connection {
 
     fn handle_heartbeat(&mut self, slot: usize, reply: HeartbeatReply) {
         self.ready_at[slot] = (reply.readiness == Readiness::Ready).then(Instant::now);
+        self.ledger_time_ms = self.ledger_time_ms.max(reply.ledger_time_ms.0.unwrap_or(0));
         reply.mark.into_iter().for_each(|mark| self.raise_mark(mark));
         for job in reply.new_jobs {
             let params = TreeSecret::from(&job.seed).params();

@@ -4,6 +4,7 @@
 //! that has any key but their own, and no real signer should be running.
 
 mod connection;
+mod logins;
 mod setup;
 mod signer;
 
@@ -13,12 +14,14 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use hdrhistogram::Histogram;
+use leafsign_bench::traffic::TrafficOptions;
 use leafsign_lms::KeyParams;
 use leafsign_protocol::{TokenHash, TreeId};
 use leafsign_transport::Credentials;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use self::connection::Connection;
 use self::setup::Workload;
@@ -34,6 +37,9 @@ pub struct StandInConfig {
     pub key_count: usize,
     pub team_count: usize,
     pub params: KeyParams,
+    pub traffic: TrafficOptions,
+    /// How often a cold key becomes the hottest.
+    pub hot_key_period: Duration,
     /// The home of every stand-in while it is ready; by default they spread over the replicas.
     pub home_slot: Option<usize>,
 }
@@ -55,6 +61,9 @@ pub struct Statistics {
     /// One value per binding, from its scheduled time.
     pub latencies_us: Histogram<u64>,
     pub batch_count: u64,
+    pub login_count: u64,
+    /// Logins that were due, but were refused, unanswered or not sent.
+    pub missed_login_count: u64,
     /// The highest log index seen so far.
     pub log_index: u64,
     /// Requests that were submitted again, by cause.
@@ -66,20 +75,24 @@ pub struct Fleet {
     demand: watch::Sender<Demand>,
     tasks: JoinSet<Result<()>>,
     spent_before: u64,
+    /// One bit per leaf that a reply has bound.
+    bound_leaves: HashMap<TreeId, Vec<u64>>,
+    binding_count: u64,
+    log_index: u64,
 }
 
 struct Shared {
     config: StandInConfig,
     workload: Workload,
-    results: Mutex<Results>,
+    started_at: Instant,
+    /// By stand-in, so that their threads share no lock.
+    results: Vec<Mutex<Results>>,
 }
 
 #[derive(Default)]
 struct Results {
     statistics: Statistics,
-    /// One bit per leaf that a reply has bound.
-    bound_leaves: HashMap<TreeId, Vec<u64>>,
-    binding_count: u64,
+    bound_leaves: Vec<(TreeId, u32)>,
 }
 
 impl Fleet {
@@ -88,12 +101,21 @@ impl Fleet {
         let mut connection = Connection::open(&config, 0);
         let workload = setup::create_workload(&mut connection, &config).await?;
         let spent_before = setup::count_spent_leaves(&mut connection, &config).await?;
-        let shared = Arc::new(Shared { config, workload, results: Mutex::default() });
+        let results = (0..config.signer_count).map(|_| Mutex::default()).collect();
+        let shared = Arc::new(Shared { config, workload, started_at: Instant::now(), results });
         let demand = watch::Sender::new(Demand::Window(0));
         let tasks = (0..shared.config.signer_count)
             .map(|index| signer::run_stand_in(shared.clone(), index, demand.subscribe()))
             .collect();
-        Ok(Self { shared, demand, tasks, spent_before })
+        Ok(Self {
+            shared,
+            demand,
+            tasks,
+            spent_before,
+            bound_leaves: HashMap::new(),
+            binding_count: 0,
+            log_index: 0,
+        })
     }
 
     pub fn set_demand(&self, demand: Demand) {
@@ -109,9 +131,30 @@ impl Fleet {
             _ = interval.tick() => {}
             Some(result) = self.tasks.join_next() => result??,
         }
-        let statistics = &mut self.shared.results.lock().statistics;
-        let next = Statistics { log_index: statistics.log_index, ..Statistics::default() };
-        Ok(std::mem::replace(statistics, next))
+        self.collect_results()
+    }
+
+    /// Takes the results of all stand-ins, and fails if two requests have the same leaf.
+    fn collect_results(&mut self) -> Result<Statistics> {
+        let take_results = |results: &Mutex<Results>| std::mem::take(&mut *results.lock());
+        let all_results: Vec<_> = self.shared.results.iter().map(take_results).collect();
+        let mut total = Statistics { log_index: self.log_index, ..Statistics::default() };
+        for Results { statistics, bound_leaves } in all_results {
+            total.append(&statistics);
+            self.binding_count += bound_leaves.len() as u64;
+            for (tree_id, leaf_index) in bound_leaves {
+                let words = self.bound_leaves.entry(tree_id).or_default();
+                let (index, bit) = (leaf_index as usize / 64, 1 << (leaf_index % 64));
+                words.resize(words.len().max(index + 1), 0);
+                ensure!(
+                    words[index] & bit == 0,
+                    "leaf {leaf_index} of {tree_id:?} is bound to two requests"
+                );
+                words[index] |= bit;
+            }
+        }
+        self.log_index = total.log_index;
+        Ok(total)
     }
 
     /// Ends the stand-ins, and returns their number of bindings and the growth of `spent`.
@@ -124,9 +167,10 @@ impl Fleet {
             anyhow::Ok(())
         };
         tokio::time::timeout(Duration::from_secs(60), join_tasks).await??;
+        self.collect_results()?;
         let config = &self.shared.config;
         let spent = setup::count_spent_leaves(&mut Connection::open(config, 0), config).await?;
-        Ok((self.shared.results.lock().binding_count, spent - self.spent_before))
+        Ok((self.binding_count, spent - self.spent_before))
     }
 }
 
@@ -155,12 +199,14 @@ pub async fn hold_sessions(
 }
 
 impl Statistics {
-    /// Adds the statistics of a later interval.
-    pub fn append(&mut self, later: &Self) {
-        self.latencies_us += &later.latencies_us;
-        self.batch_count += later.batch_count;
-        self.log_index = later.log_index;
-        for (cause, count) in &later.resubmissions {
+    /// Adds the statistics of another interval or stand-in.
+    pub fn append(&mut self, other: &Self) {
+        self.latencies_us += &other.latencies_us;
+        self.batch_count += other.batch_count;
+        self.login_count += other.login_count;
+        self.missed_login_count += other.missed_login_count;
+        self.log_index = self.log_index.max(other.log_index);
+        for (cause, count) in &other.resubmissions {
             *self.resubmissions.entry(cause).or_default() += count;
         }
     }
@@ -169,26 +215,13 @@ impl Statistics {
 impl Default for Statistics {
     fn default() -> Self {
         let latencies_us = Histogram::new(3).expect("3 digits are valid");
-        Self { latencies_us, batch_count: 0, log_index: 0, resubmissions: BTreeMap::new() }
-    }
-}
-
-impl Results {
-    fn record_binding(
-        &mut self,
-        tree_id: TreeId,
-        leaf_index: u32,
-        latency: Duration,
-    ) -> Result<()> {
-        let words = self.bound_leaves.entry(tree_id).or_default();
-        let (index, bit) = (leaf_index as usize / 64, 1 << (leaf_index % 64));
-        words.resize(words.len().max(index + 1), 0);
-        ensure!(
-            words[index] & bit == 0,
-            "leaf {leaf_index} of {tree_id:?} is bound to two requests"
-        );
-        words[index] |= bit;
-        self.binding_count += 1;
-        Ok(self.statistics.latencies_us.record(latency.as_micros() as u64)?)
+        Self {
+            latencies_us,
+            batch_count: 0,
+            login_count: 0,
+            missed_login_count: 0,
+            log_index: 0,
+            resubmissions: BTreeMap::new(),
+        }
     }
 }

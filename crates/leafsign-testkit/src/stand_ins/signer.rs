@@ -5,17 +5,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use compact_str::format_compact;
+use leafsign_bench::history::{derive_message, format_request_id};
+use leafsign_bench::traffic::{DEFAULT_SKEW, Job, KeyDistribution, RequestStyle};
+use leafsign_protocol::http::ANY_HSS_KEY;
 use leafsign_protocol::limits::MAX_BATCH_COUNT;
 use leafsign_protocol::signer::{Outcome, SignRequest, SignResult, SignerCommand};
-use leafsign_protocol::{FencingToken, MessageDigest, Refusal};
+use leafsign_protocol::{ExpectedKey, FencingToken, MessageDigest, Refusal, TokenHash};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rand_distr::{Exp1, Zipf};
+use rand_distr::Exp1;
+use sha2::{Digest, Sha256};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use super::connection::{Connection, RESEND_TIMEOUT};
+use super::logins::Logins;
 use super::{Demand, Shared};
 
 /// Least time between two batches.
@@ -24,7 +28,6 @@ const REFUSAL_DELAY: Duration = Duration::from_millis(50);
 /// Later arrivals wait, and their latency still counts from their scheduled time.
 const MAX_OUTSTANDING_COUNT: usize = 8192;
 const JOB_CAPACITY: u32 = 1 << 17;
-const KEY_SKEW: f64 = 1.2;
 
 pub async fn run_stand_in(
     shared: Arc<Shared>,
@@ -34,8 +37,17 @@ pub async fn run_stand_in(
     let mut connection = Connection::open(&shared.config, index);
     connection.job_capacity = JOB_CAPACITY;
     let fencing_token = open_session(&mut connection).await?;
+    let config = &shared.config;
     let mut stand_in = StandIn {
-        key_ranks: Zipf::new(shared.workload.key_names.len() as f64, KEY_SKEW)?,
+        index,
+        keys: KeyDistribution::new(config.key_count, DEFAULT_SKEW, config.hot_key_period),
+        expected_key: match config.traffic.request_style {
+            RequestStyle::Minimal => ExpectedKey::Any,
+            _ => ExpectedKey::Sha256(Sha256::digest(ANY_HSS_KEY).into()),
+        },
+        logins: Logins::new(shared.clone()),
+        id_prefix: format!("{:012x}", rand::random::<u64>() >> 16),
+        next_sequence: 0,
         shared,
         connection,
         fencing_token,
@@ -76,7 +88,12 @@ struct StandIn {
     connection: Connection,
     fencing_token: FencingToken,
     rng: SmallRng,
-    key_ranks: Zipf<f64>,
+    index: usize,
+    keys: KeyDistribution,
+    expected_key: ExpectedKey,
+    logins: Logins,
+    id_prefix: String,
+    next_sequence: u64,
     next_arrival_at: Instant,
     outstanding_count: usize,
     /// Unanswered batches by sequence number, so the oldest is first.
@@ -91,11 +108,14 @@ struct Batch {
     requests: Vec<Request>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Request {
-    /// Gives the request ID and the message digest.
-    number: u128,
+    /// Gives the request's name, and so its ID, its message and its annotations.
+    sequence: u64,
+    /// Of the message.
+    digest: MessageDigest,
     key: usize,
+    job: Arc<Job<TokenHash>>,
     scheduled_at: Instant,
 }
 
@@ -118,8 +138,7 @@ impl StandIn {
             requests.push(request);
         }
         while let Some(scheduled_at) = self.take_arrival(demand, now) {
-            let key = self.rng.sample(self.key_ranks) as usize - 1;
-            requests.push(Request { number: self.rng.random(), key, scheduled_at });
+            requests.push(self.draw_request(scheduled_at));
             self.outstanding_count += 1;
         }
         for requests in requests.chunks(MAX_BATCH_COUNT) {
@@ -167,22 +186,36 @@ impl StandIn {
         )
     }
 
-    fn encode_request(&self, request: &Request) -> SignRequest {
-        let workload = &self.shared.workload;
-        let mut digest = [0; 32];
-        digest[..16].copy_from_slice(&request.number.to_le_bytes());
-        digest[16..].copy_from_slice(&request.number.to_be_bytes());
+    /// A stand-in runs one job per key at a time.
+    fn draw_request(&mut self, scheduled_at: Instant) -> Request {
+        let key = self.keys.draw_key(scheduled_at - self.shared.started_at, &mut self.rng);
+        let teams = &self.shared.workload.teams_of_keys[key];
+        let job = self.logins.assign_file(teams[self.index % teams.len()], &mut self.connection);
+        let sequence = self.next_sequence;
+        self.next_sequence += 1;
+        let message = derive_message(&format_request_id(&self.id_prefix, sequence));
+        Request { sequence, digest: MessageDigest::from_message(&message), key, job, scheduled_at }
+    }
+
+    fn encode_request(&self, Request { sequence, digest, key, job, .. }: &Request) -> SignRequest {
+        let style = self.shared.config.traffic.request_style;
+        let name = format_request_id(&self.id_prefix, *sequence);
+        let chosen_id = style.choose_request_id(&name);
         SignRequest {
-            token_hash: workload.token_hashes[request.key % workload.token_hashes.len()],
-            key_name: workload.key_names[request.key].clone(),
-            request_id: format_compact!("{:024x}", request.number >> 32),
-            message_digest: MessageDigest(digest),
-            ..SignRequest::default()
+            token_hash: job.token,
+            key_name: self.shared.workload.key_names[*key].clone(),
+            request_id: chosen_id.map_or_else(|| digest.to_default_request_id().into(), Into::into),
+            message_digest: *digest,
+            expected_key: self.expected_key,
+            is_id_quoted: false,
+            annotations: style.create_annotations(&name, &job.commit),
         }
     }
 
     async fn handle_outcome(&mut self, sequence: u64, outcome: Outcome) -> Result<()> {
-        let Some(batch) = self.batches.remove(&sequence) else { return Ok(()) };
+        let Some(batch) = self.batches.remove(&sequence) else {
+            return self.logins.handle_outcome(sequence, outcome);
+        };
         if let Outcome::Signed { results, .. } = outcome {
             return self.record_results(batch.requests, results);
         }
@@ -204,19 +237,14 @@ impl StandIn {
             requests.len()
         );
         let now = Instant::now();
-        let mut shared = self.shared.results.lock();
+        let mut shared = self.shared.results[self.index].lock();
         for (request, SignResult { request: echoed, result }) in requests.into_iter().zip(results) {
-            ensure!(
-                echoed.message_digest.0[..16] == request.number.to_le_bytes(),
-                "a result is for another request"
-            );
+            ensure!(echoed.message_digest == request.digest, "a result is for another request");
             let cause = match result {
                 Ok(leaf) => {
-                    shared.record_binding(
-                        leaf.tree_id,
-                        leaf.leaf_index,
-                        now - request.scheduled_at,
-                    )?;
+                    shared.bound_leaves.push((leaf.tree_id, leaf.leaf_index));
+                    let latency = now - request.scheduled_at;
+                    shared.statistics.latencies_us.record(latency.as_micros() as u64)?;
                     self.outstanding_count -= 1;
                     continue;
                 }
@@ -230,12 +258,17 @@ impl StandIn {
         let log_index = self.connection.evidence.mark.map_or(0, |mark| mark.position.index);
         shared.statistics.log_index = shared.statistics.log_index.max(log_index);
         shared.statistics.batch_count += 1;
+        self.logins.move_counts(&mut shared.statistics);
         Ok(())
     }
 
     fn count_resubmissions(&self, cause: &'static str, count: usize) {
-        *self.shared.results.lock().statistics.resubmissions.entry(cause).or_default() +=
-            count as u64;
+        *self.shared.results[self.index]
+            .lock()
+            .statistics
+            .resubmissions
+            .entry(cause)
+            .or_default() += count as u64;
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use leafsign_bench::traffic::{RequestStyle, TrafficOptions};
 use leafsign_lms::{HashFamily, KeyParams};
 use leafsign_protocol::TokenHash;
 use leafsign_testkit::cluster::{Cluster, ClusterBuilder, expect_failure};
@@ -135,6 +136,12 @@ fn stand_ins_bind_leaves_but_refuse_a_cluster_with_a_real_key() {
         key_count: 3,
         team_count: 2,
         params: KeyParams::parse("h10w2/h10w2", HashFamily::Sha256).unwrap(),
+        traffic: TrafficOptions {
+            request_style: RequestStyle::Cli,
+            files_per_login: 5.try_into().unwrap(),
+            has_static_tokens: false,
+        },
+        hot_key_period: Duration::from_secs(1),
         home_slot: None,
     };
     let runtime = tokio::runtime::Runtime::new().unwrap();
