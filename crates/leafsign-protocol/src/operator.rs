@@ -308,6 +308,9 @@ pub struct ChunkRequest {
 pub enum Part {
     State,
     Archive,
+    /// The hashes of the unanchored prefix's blocks, which the checkpoint's anchor verifies. From
+    /// cluster version 5 on.
+    BlockHashes,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ use leafsign_protocol::{Appended, LogPosition, Mark, decode, encode};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use super::prefix::PrefixComparison;
 use crate::storage::{Result, StorageError, decode_document, encode_document};
 
 pub const RECORDS_PREFIX: &str = "archive-";
@@ -33,6 +34,8 @@ pub struct Generation {
     pub(super) pieces: Vec<Piece>,
     /// Where the archive lacks records that the ledger had lost. A later run asks for them again.
     pub(super) placeholder_ranges: Appended<Vec<Range<u64>>>,
+    /// `None` until the ledger has logged the hashes of an unanchored prefix.
+    pub(super) prefix_comparison: Appended<Option<PrefixComparison>>,
 }
 
 /// An object with a range of the archive's bytes, within one segment.

@@ -9,6 +9,7 @@ mod manifest;
 mod placeholders;
 mod prefix;
 mod reconstruction;
+mod replacement;
 mod restore;
 mod retention;
 mod scrub;
@@ -29,10 +30,13 @@ use self::manifest::{
 };
 pub use self::manifest::{Generation, Piece};
 use self::placeholders::add_placeholder_ranges;
+pub use self::prefix::LoggedPrefix;
+use self::prefix::PrefixComparison;
 pub use self::restore::Verification;
 pub use self::scrub::{Damage, ScrubPass};
 pub use self::store::{BackupStore, DirectoryStore};
 use crate::ReplicaError;
+use crate::state::AcceptedLosses;
 use crate::storage::{FileSystem, StorageError, StorageOptions, verify_received_records};
 
 /// The two files of a backup of format version 1. They are read, and never changed.
@@ -58,8 +62,17 @@ pub struct Backup {
     pieces: Vec<Piece>,
     buffer: Vec<u8>,
     placeholder_ranges: Vec<Range<u64>>,
+    prefix_comparison: Option<PrefixComparison>,
     /// What the appends have found in the pieces that they read.
     damage: Damage,
+}
+
+/// What a checkpoint's state records about its archive.
+#[derive(Default)]
+pub struct ArchiveFacts {
+    /// `None` unless the ledger has logged the hashes of an unanchored prefix.
+    pub prefix: Option<LoggedPrefix>,
+    pub accepted_losses: AcceptedLosses,
 }
 
 /// Manifests that `Backup::open_store` need not read again.
@@ -84,6 +97,7 @@ impl Backup {
             pieces: Vec::new(),
             buffer: Vec::new(),
             placeholder_ranges: Vec::new(),
+            prefix_comparison: None,
             damage: Damage::default(),
         };
         if backup.names.contains(METADATA_FILE) {
@@ -121,6 +135,7 @@ impl Backup {
         if let Some(latest) = backup.generations.values().next_back() {
             backup.pieces = latest.pieces.clone();
             backup.placeholder_ranges = latest.placeholder_ranges.0.clone();
+            backup.prefix_comparison = latest.prefix_comparison.0.clone();
         }
         Ok(backup)
     }
@@ -180,6 +195,15 @@ impl Backup {
         Ok(())
     }
 
+    /// Decodes the state of `checkpoint`.
+    pub fn read_archive_facts(&self, checkpoint: &Checkpoint) -> Result<ArchiveFacts> {
+        let state = keys::decode_state(&checkpoint.state)?;
+        Ok(ArchiveFacts {
+            prefix: self.get_logged_prefix(&state),
+            accepted_losses: state.accepted_losses,
+        })
+    }
+
     /// Makes `checkpoint` the latest generation, and returns its number. Its archive must have
     /// been appended.
     pub fn commit_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<u64> {
@@ -188,9 +212,7 @@ impl Backup {
             let position = mark.position;
             return Err(refuse(format!("the checkpoint at {position} does not continue it")));
         }
-        if !self.buffer.is_empty() {
-            self.write_piece(self.buffer.len())?;
-        }
+        self.write_buffer()?;
         let numbers = self.names.iter().filter_map(|name| parse_number(MANIFEST_PREFIX, name));
         let number = numbers.max().unwrap_or(0) + 1;
         let bytes = encode_checkpoint(checkpoint)?;
@@ -203,6 +225,7 @@ impl Backup {
             checkpoint_hash,
             pieces,
             placeholder_ranges: Appended(self.list_placeholder_ranges()),
+            prefix_comparison: Appended(self.prefix_comparison.clone()),
         };
         self.write_object(generation.get_checkpoint_name(), bytes)?;
         // Last: the manifest commits the generation.
@@ -293,7 +316,15 @@ impl Backup {
             checkpoint_hash: Default::default(),
             pieces: Vec::new(),
             placeholder_ranges: Default::default(),
+            prefix_comparison: Default::default(),
         }))
+    }
+
+    fn write_buffer(&mut self) -> Result<()> {
+        match self.buffer.len() {
+            0 => Ok(()),
+            len => self.write_piece(len),
+        }
     }
 
     /// Writes the first `len` bytes of the buffer as a piece. It absorbs the segment's earlier

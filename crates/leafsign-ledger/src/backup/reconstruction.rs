@@ -76,6 +76,7 @@ impl Backup {
             checkpoint_hash,
             pieces: Vec::new(),
             placeholder_ranges: Default::default(),
+            prefix_comparison: Default::default(),
         }))
     }
 

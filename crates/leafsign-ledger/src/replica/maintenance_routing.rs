@@ -113,6 +113,10 @@ impl Replica {
             Some(Chunk::Archive(range)) => {
                 self.start_job(Job::read_chunk(self.summary.generation, caller, range), actions)
             }
+            Some(Chunk::BlockHashes(range)) => {
+                let job = Job::read_block_hashes(self.summary.generation, caller, range);
+                self.start_job(job, actions)
+            }
             None => false,
         }
     }

@@ -189,6 +189,16 @@ impl Job {
         })
     }
 
+    /// Reads `range` of the bytes of the installed block hashes.
+    pub fn read_block_hashes(generation: u64, caller: Caller, range: Range<usize>) -> Self {
+        Self::new(JobQueueKind::Export, move |context| {
+            let bytes =
+                context.get_archive().get_installed_hashes().map(|it| it.hashes.as_bytes().clone());
+            let chunk = bytes.filter(|bytes| range.end <= bytes.len()).map(|it| it.slice(range));
+            Ok(create_answer(generation, caller, chunk.map(OperatorReply::Chunk)))
+        })
+    }
+
     /// Reads `range` of an exported archive, without verifying it.
     pub fn read_chunk(generation: u64, caller: Caller, range: Range<u64>) -> Self {
         Self::new(JobQueueKind::Export, move |context| {

@@ -38,6 +38,7 @@ pub enum ExportEvent {
 pub enum Chunk {
     State(Bytes),
     Archive(Range<u64>),
+    BlockHashes(Range<usize>),
 }
 
 #[derive(Clone, Debug)]
@@ -112,6 +113,7 @@ impl Exports {
                 Some(Chunk::State(checkpoint.state.slice(offset as usize..end as usize)))
             }
             Part::Archive if end <= checkpoint.archive_len => Some(Chunk::Archive(offset..end)),
+            Part::BlockHashes => Some(Chunk::BlockHashes(offset as usize..end as usize)),
             _ => None,
         };
         self.open.push_back(OpenExport { checkpoint, used_at: now });

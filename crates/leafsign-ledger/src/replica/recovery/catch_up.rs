@@ -295,6 +295,7 @@ impl Attempt {
             match entry.remove().request.part {
                 Part::State => self.state.extend_from_slice(&bytes),
                 Part::Archive => self.records.extend_from_slice(&bytes),
+                Part::BlockHashes => unreachable!("a catch-up requests no block hashes"),
             }
         }
     }

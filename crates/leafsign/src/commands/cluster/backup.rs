@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
-use leafsign_ledger::backup::{Backup, Damage, ManifestCache, ScrubPass};
-use leafsign_ledger::storage::StorageError;
+use leafsign_ledger::backup::{Backup, Damage, LoggedPrefix, ManifestCache, ScrubPass};
+use leafsign_ledger::storage::{BlockHashes, StorageError, has_placeholder};
 use leafsign_ledger::transfer::{
     Source, TransferError, complete_checkpoint, copy_archive, read_range,
 };
@@ -17,6 +17,7 @@ use leafsign_protocol::operator::{Checkpoint, ChunkRequest, OperatorReply, Opera
 use leafsign_protocol::signer::Readiness;
 use leafsign_protocol::{Mark, Slot};
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
 
@@ -212,6 +213,14 @@ impl BackupJob<'_> {
             never = source.renew_export(checkpoint.mark) => never,
         };
         result.map_err(|error| self.convert_transfer_error(source, error))?;
+        let copy = checkpoint.clone();
+        let facts = self.update_backup(move |backup| backup.read_archive_facts(&copy)).await?;
+        if let Some(prefix) = facts.prefix {
+            tokio::select! {
+                result = self.repair_prefix(source, checkpoint.mark, prefix) => result?,
+                never = source.renew_export(checkpoint.mark) => never,
+            }
+        }
         let number = self.access_backup(|backup| backup.commit_checkpoint(&checkpoint))?;
         self.known_damage = self.access_backup(|backup| Ok(backup.take_damage()))?;
         if let Some(piece) = self.known_damage.pieces.first() {
@@ -316,6 +325,47 @@ impl BackupJob<'_> {
         })
     }
 
+    /// Replaces the records from before release 0.4.0 that differ from the ledger's logged hashes.
+    async fn repair_prefix(
+        &self,
+        source: &ReplicaSource<'_>,
+        mark: Mark,
+        prefix: LoggedPrefix,
+    ) -> Result<(), BackupError> {
+        let list_ranges = || self.access_backup(|backup| Ok(backup.list_differing_ranges(&prefix)));
+        let cached_hashes = OnceCell::new();
+        let get_hashes = async || {
+            cached_hashes.get_or_init(|| source.fetch_block_hashes(mark, &prefix)).await.clone()
+        };
+        // A later run repeats what fails here, and this generation still has the new records.
+        if list_ranges()?.is_none() {
+            let Some(hashes) = get_hashes().await else { return Ok(()) };
+            self.update_backup(move |backup| backup.compare_prefix(&hashes)).await?;
+        }
+        for range in list_ranges()?.unwrap_or_default() {
+            let bytes = prefix.layout.locate_bytes(prefix.layout.locate_blocks(range.clone()));
+            let Ok(blocks) = read_range(source, mark, Part::Archive, bytes.clone()).await else {
+                continue;
+            };
+            // The source has lost these records too.
+            if has_placeholder(&blocks[(range.start - bytes.start) as usize..], range.start) {
+                continue;
+            }
+            let Some(hashes) = get_hashes().await else { break };
+            let (description, slot) = (format!("{range:?}"), source.slot);
+            let replace = move |backup: &mut Backup| {
+                backup.replace_differing_range((&prefix, &hashes), range, &blocks)
+            };
+            if self.update_backup(replace).await? {
+                eprintln!(
+                    "warning: the archive's bytes {description} differed from the ledger's; \
+                     replaced them from {slot}"
+                );
+            }
+        }
+        Ok(())
+    }
+
     fn open_backup(&mut self) -> Result<(), BackupError> {
         self.close_backup();
         let cache = std::mem::take(&mut self.manifest_cache);
@@ -416,6 +466,22 @@ impl ReplicaSource<'_> {
         };
         check_checkpoint(&checkpoint, base).context(slot)?;
         Ok(checkpoint)
+    }
+
+    /// Warns and returns `None` unless the replica supplies the hashes that the ledger has logged.
+    async fn fetch_block_hashes(&self, mark: Mark, prefix: &LoggedPrefix) -> Option<BlockHashes> {
+        let range = 0..prefix.layout.get_hashes_len() as u64;
+        let bytes = read_range(self, mark, Part::BlockHashes, range).await.ok();
+        let hashes = bytes.and_then(|bytes| BlockHashes::from_bytes(prefix.layout, bytes.into()));
+        let hashes = hashes.filter(|hashes| hashes.get_digest() == prefix.digest);
+        if hashes.is_none() {
+            eprintln!(
+                "warning: {} has not supplied the hashes of the records from before release 0.4.0; \
+                 a later run checks those records",
+                self.slot
+            );
+        }
+        hashes
     }
 
     /// The copy itself reports a failure of the replica.

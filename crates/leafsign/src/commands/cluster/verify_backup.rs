@@ -56,7 +56,8 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     if let Some(cause) = audit_chain_failure.filter(|_| !is_prefix_accepted).or(prefix_failure) {
         bail!(
             "generation {number} of {location} can be restored, but records in it were overwritten: \
-             {cause}. Later generations share those records, so start a backup in a new location"
+             {cause}. Run `leafsign cluster backup` once the ledger has verified its archive: the new \
+             generation gets the ledger's records"
         );
     }
 

@@ -81,8 +81,7 @@ fn answers_retries_after_a_catch_up_a_restore_and_a_generation() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the backup keeps its unknown placeholder")]
-fn known_issue_backup_learns_that_a_lost_range_has_no_binding() {
+fn backup_learns_that_a_lost_range_has_no_binding() {
     let fixture = create_damaged_fixture();
     let index_paths = [0, 1, 2].map(|it| fixture.get_data_directory(it).join("archive-index-tail"));
     let indexes = index_paths.each_ref().map(|path| std::fs::read(path).unwrap());
@@ -107,6 +106,6 @@ fn known_issue_backup_learns_that_a_lost_range_has_no_binding() {
     let is_unknown = |(_, record)| record == Record::Placeholder(LostRequests::Unknown);
     assert!(
         !parse_records_at(&records, 0).map(Result::unwrap).any(is_unknown),
-        "known issue: the backup keeps its unknown placeholder"
+        "the backup keeps its unknown placeholder"
     );
 }

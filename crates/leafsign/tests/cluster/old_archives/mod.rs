@@ -261,6 +261,11 @@ fn only_copy_that_fails_needs_an_acceptance(release: &str) {
     assert!(fixture.run_failing("cluster accept-archive").contains("nothing to accept"));
     fixture.run("cluster backup --output-directory accepted");
     assert!(fixture.run("cluster verify-backup --backup accepted").contains("lacks records"));
+
+    // An intact backup follows the acceptance, and keeps the records that the ledger lacks.
+    fixture.run("cluster backup --output-directory backup/backup");
+    assert!(fixture.run("cluster verify-backup --backup backup/backup").contains("lacks records"));
+    fixture.run_shell(&format!("grep -qF -- '{request_id}' backup/backup/replaced-records-*"));
 }
 
 /// The chain does not cover a tree's records, but the anchor does.
@@ -283,18 +288,21 @@ fn verify_backup_reports_an_overwritten_blob_once_the_prefix_is_anchored() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the backup keeps the overwritten binding")]
-fn known_issue_backup_replaces_an_overwritten_binding_that_it_copied_earlier() {
+fn backup_replaces_an_overwritten_binding_that_it_copied_earlier() {
     let fixture = Fixture::extract("0.3.0", "killed");
     create_damaged_backup(&fixture);
     let _dev = fixture.start_dev("--nothing-lost", "ready");
     wait_for_anchor(&fixture);
-    fixture.run("cluster backup --output-directory damaged");
-    let output = fixture.create_command("cluster verify-backup --backup damaged").output().unwrap();
-    let error = String::from_utf8_lossy(&output.stderr);
-    assert!(
-        !error.contains("records in it were overwritten"),
-        "known issue: the backup keeps the overwritten binding"
-    );
-    assert!(output.status.success(), "{error}");
+    let run_backup = || {
+        let output = fixture.create_command("cluster backup --output damaged").output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(run_backup().contains("differed from the ledger's"));
+    let result = fixture.run_json("cluster verify-backup --json --backup damaged");
+    assert_eq!(result["audit_chain_verified"], true);
+    assert!(!run_backup().contains("differed from the ledger's"));
+    fixture.run("cluster verify-backup --backup damaged");
+    let error = fixture.run_failing("cluster verify-backup --backup damaged --generation 1");
+    assert!(error.contains("records in it were overwritten"), "{error}");
 }
