@@ -5,7 +5,7 @@
 //! | `frame`, `record` | the encoding of the stream |
 //! | `segments`, `writer`, `migration` | the files that hold the stream |
 //! | `checksums` | what reveals valid records that were not appended there |
-//! | `prefix`, `block_hashes`, `block_copies` | the hashed blocks of the records that have no anchors |
+//! | `prefix`, `block_hashes`, `block_copies`, `record_proofs` | the hashed blocks of the records that have no anchors |
 //! | `index` | the indexes on disk, and the request lookup |
 //! | `reader`, `search`, `scrub` | reads beside the appends |
 //! | `placeholders`, `placeholder_repair` | what stands in for records that no peer supplies |
@@ -22,6 +22,7 @@ mod placeholders;
 mod prefix;
 mod reader;
 mod record;
+mod record_proofs;
 mod scrub;
 mod search;
 mod segments;

@@ -38,6 +38,7 @@ struct RecordStarts {
 impl ArchiveReader {
     /// Overlays the consecutive damaged records at `offset` with placeholders. It leaves those
     /// that no intact index covers, since any request could be among them.
+    /// A proven record in a block without its hash is overlaid with its own bytes instead.
     ///
     /// If `offset` stops the indexing, it also overlays all later damaged records, since each would too.
     /// [`Self::report_unrequested_records`] then lists those, so that a peer can supply them.
@@ -62,6 +63,10 @@ impl ArchiveReader {
             self.catalog.list_runs().last().map_or(0, |run| run.get_coverage().range.end);
         // The indexing verifies whole spans.
         let stops_indexing = offset >= self.catalog.checksums.find_span_start(runs_end);
+        let proofs = match start < segments.get_hashed_len() {
+            true => self.load_record_proofs()?,
+            false => None,
+        };
         loop {
             let consecutive_end = offset.max(start) + 1;
             let end = if is_inserted && stops_indexing { u64::MAX } else { consecutive_end };
@@ -77,7 +82,16 @@ impl ArchiveReader {
                     result => result?,
                 };
             }
+            let proven_record = match &proofs {
+                Some(proofs) => self.read_proven_record(proofs, start)?,
+                None => None,
+            };
             let end = match record_starts.find_next_start(start) {
+                _ if let Some(record) = proven_record => {
+                    let end = start + record.len() as u64;
+                    segments.insert_overlay(start, record);
+                    Some(end)
+                }
                 Some(next_start) => self.overlay_listed(start..next_start, &record_starts),
                 None if allows_unknown => self.overlay_unlisted(start)?,
                 None => None,
@@ -85,6 +99,9 @@ impl ArchiveReader {
             let Some(end) = end else { break };
             if start >= consecutive_end {
                 segments.add_unrequested(start);
+            } else if proofs.is_some() && self.is_placeholder(start) {
+                // The block's first record may be proven, and then no longer asks the peers for it.
+                segments.add_placeholder_suspect(start);
             }
             self.catalog.record_repair();
             (start, is_inserted) = (end, true);

@@ -3,8 +3,9 @@
 //!
 //! The ledger verifies the prefix once, and then installs a hash per block. From then on, a block
 //! that lacks its hash reads like a bad sector, and a repair writes only blocks that have theirs.
+//! If no peer has the block, `record_proofs` identifies its intact records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,10 +13,11 @@ use bytes::Bytes;
 use leafsign_protocol::{decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::block_hashes::{BlockHashes, BlockLayout, FILE_NAME, InstalledHashes};
+use super::block_hashes::{BlockHash, BlockHashes, BlockLayout, FILE_NAME, InstalledHashes};
 use super::checksums::Checksums;
 use super::index::Catalog;
 use super::record::MAX_COPY_LEN;
+use super::record_proofs::RecordProofs;
 use super::segments::Segments;
 use super::{Archive, ArchiveReader};
 use crate::error::ensure_argument;
@@ -31,6 +33,8 @@ struct HashesFile {
     hashes: Bytes,
     is_accepted: bool,
     is_index_verified: bool,
+    /// See [`RecordProofs`].
+    record_hashes: BTreeSet<BlockHash>,
 }
 
 impl Archive {
@@ -73,15 +77,27 @@ impl ArchiveReader {
 
     /// Makes the next opening of the archive install the present hashes. No truncation may run.
     pub fn save_installed_hashes(&self) -> Result<()> {
-        let Some(InstalledHashes { hashes, is_accepted, is_index_verified }) =
-            self.get_installed_hashes()
-        else {
+        let Some(RecordProofs { installed, mut record_hashes }) = self.load_record_proofs()? else {
             return Ok(());
         };
+        let InstalledHashes { hashes, is_accepted, is_index_verified } = installed;
         let (prefix_len, hashes) =
             (hashes.get_layout().get_prefix_len(), hashes.as_bytes().clone());
-        let bytes = encode(&HashesFile { prefix_len, hashes, is_accepted, is_index_verified });
-        write_document(&*self.catalog.segments.file_system, FILE_NAME, FORMAT_VERSION, &bytes)
+        if is_index_verified {
+            record_hashes.extend(self.hash_last_records(prefix_len)?);
+        }
+        let file = HashesFile { prefix_len, hashes, is_accepted, is_index_verified, record_hashes };
+        let file_system = &*self.catalog.segments.file_system;
+        write_document(file_system, FILE_NAME, FORMAT_VERSION, &encode(&file))
+    }
+
+    /// Returns the installed hashes, and the hashes of records that were saved with them.
+    pub(super) fn load_record_proofs(&self) -> Result<Option<RecordProofs>> {
+        let Some(installed) = self.get_installed_hashes() else { return Ok(None) };
+        let file = read_hashes_file(&self.catalog.segments)?;
+        let file = file.filter(|file| file.hashes == installed.hashes.as_bytes());
+        let record_hashes = file.map(|file| file.record_hashes).unwrap_or_default();
+        Ok(Some(RecordProofs { installed, record_hashes }))
     }
 
     /// Returns the files' unverified bytes of the blocks at `indexes`, with zeros in place of each
@@ -206,21 +222,23 @@ impl ArchiveReader {
 /// Installs the saved hashes in `segments`. The ledger supplies
 /// the hashes again if the file is missing or damaged.
 pub fn load_hashes(segments: &Segments) -> Result<()> {
-    let result = read_document(&*segments.file_system, FILE_NAME, FORMAT_VERSION);
-    let bytes = match result.map_err(StorageError::classify_read_error) {
-        Err(error) if error.is_corruption() => {
-            tracing::warn!(%error, "verifying the archive's unanchored prefix again");
-            None
-        }
-        result => result?,
-    };
-    let Some(file) = bytes.and_then(|bytes| decode::<HashesFile>(&bytes).ok()) else {
-        return Ok(());
-    };
-    let HashesFile { prefix_len, hashes, is_accepted, is_index_verified } = file;
+    let Some(file) = read_hashes_file(segments)? else { return Ok(()) };
+    let HashesFile { prefix_len, hashes, is_accepted, is_index_verified, .. } = file;
     let hashes =
         BlockHashes::from_bytes(BlockLayout::new(prefix_len, segments.segment_len), hashes);
     let installed = hashes.map(|hashes| InstalledHashes { hashes, is_accepted, is_index_verified });
     segments.set_installed_hashes(installed);
     Ok(())
+}
+
+/// Returns `None` if the file is missing or damaged.
+fn read_hashes_file(segments: &Segments) -> Result<Option<HashesFile>> {
+    let result = read_document(&*segments.file_system, FILE_NAME, FORMAT_VERSION);
+    match result.map_err(StorageError::classify_read_error) {
+        Err(error) if error.is_corruption() => {
+            tracing::warn!(%error, "ignoring the saved hashes of the archive's unanchored prefix");
+            Ok(None)
+        }
+        result => Ok(result?.and_then(|bytes| decode(&bytes).ok())),
+    }
 }

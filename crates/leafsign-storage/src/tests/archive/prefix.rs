@@ -104,6 +104,22 @@ impl Replica {
         }
     }
 
+    /// Overlays the damage as the scrub does once every peer has failed.
+    fn overlay_damage(&self) {
+        let reader = self.archive.create_reader();
+        scrub_once(&reader);
+        for offset in reader.list_damage().unwrap() {
+            reader.insert_placeholders(offset).unwrap();
+        }
+    }
+
+    /// Returns the indexes of the bindings whose lookup fails.
+    fn list_lost_indexes(&self) -> Vec<u64> {
+        self.assert_hides_nothing();
+        let numbers = NUMBERS.filter(|number| find_number(&self.archive, *number).is_err());
+        numbers.map(|number| number - NUMBERS.start).collect()
+    }
+
     /// A verified prefix may fail a lookup or a search, but gives no wrong result.
     fn assert_hides_nothing(&self) {
         for number in NUMBERS.filter(|_| self.archive.is_prefix_verified()) {
@@ -344,6 +360,79 @@ fn misplaced_record_of_a_peer_replaces_no_placeholder_or_intact_record() {
     assert!(find_number(&replica.archive, NUMBERS.start + 30).unwrap().is_some());
     replica.repair_from(&intact.archive.create_reader());
     replica.assert_intact();
+}
+
+/// Returns a verified replica that has saved its hashes and its tail index.
+fn create_saved_replica(segment_len: u64) -> Replica {
+    let mut replica = Replica::create_verified(segment_len);
+    replica.archive.create_reader().save_installed_hashes().unwrap();
+    replica.archive.create_sync_job().unwrap().run().unwrap();
+    replica
+}
+
+/// Returns the record of `binding`, without an anchor.
+fn encode_unanchored(binding: &BindingRecord) -> Vec<u8> {
+    let mut archive = open_archive(&MemoryFileSystem::new(), 0).unwrap();
+    archive.append_binding(binding).unwrap();
+    archive.flush().unwrap();
+    read_stream(&archive.create_reader())
+}
+
+#[test]
+fn loses_only_the_changed_record_of_a_block_that_no_peer_has() {
+    const INDEX: u64 = 20;
+    fn replace_binding(replica: &Replica, change: fn(&mut BindingRecord)) {
+        let mut binding = create_binding(NUMBERS.start + INDEX, NUMBERS.start + INDEX);
+        change(&mut binding);
+        replica.write_bytes(INDEX * RECORD_LEN, &encode_unanchored(&binding));
+    }
+    let changes: [fn(&Replica); 6] = [
+        |replica| replica.write_bytes(INDEX * RECORD_LEN + 20, &[0xff]),
+        // This is the length in the frame's header.
+        |replica| replica.write_bytes(INDEX * RECORD_LEN + 4, &[0xff]),
+        |replica| replica.misplace_records(0, INDEX, 1),
+        // Another history has bound the same request at the same offset.
+        |replica| replace_binding(replica, |binding| binding.leaf_index += 1),
+        |replica| replace_binding(replica, |binding| binding.message_digest[0] ^= 1),
+        |replica| replace_binding(replica, |binding| binding.key_id += 1 << 16),
+    ];
+    for (segment_len, restarts) in SEGMENT_LENS.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        for (case_index, change) in changes.into_iter().enumerate() {
+            let mut replica = create_saved_replica(segment_len);
+            change(&replica);
+            if restarts {
+                replica.restart(&[]);
+            }
+            replica.overlay_damage();
+            assert_eq!(replica.list_lost_indexes(), [INDEX], "{segment_len}, case {case_index}");
+            let damaged_offsets = replica.archive.create_reader().list_damage().unwrap();
+            assert_eq!(damaged_offsets, [INDEX * RECORD_LEN].into());
+
+            replica.repair_from(&Replica::new(segment_len).archive.create_reader());
+            replica.assert_intact();
+        }
+    }
+}
+
+#[test]
+fn unverified_run_proves_no_record() {
+    let (mut replica, hashes) =
+        (Replica::new(SEGMENT_LEN), Replica::new(SEGMENT_LEN).compute_hashes());
+    replica.misplace_records(0, 20, 1);
+    replica.rebuild_indexes();
+    let reader = replica.archive.create_reader();
+    for is_accepted in [false, true] {
+        replica.archive.install_hashes(hashes.clone(), is_accepted).unwrap();
+        replica.overlay_damage();
+        assert!(reader.is_placeholder(20 * RECORD_LEN));
+        replica.check_index();
+    }
+    assert!(replica.archive.is_prefix_verified());
+    replica.archive.create_reader().save_installed_hashes().unwrap();
+    replica.restart(&[]);
+    replica.overlay_damage();
+    assert!(replica.archive.create_reader().is_placeholder(20 * RECORD_LEN));
 }
 
 #[test]

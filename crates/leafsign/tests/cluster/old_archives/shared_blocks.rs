@@ -66,14 +66,12 @@ fn repairs_what_each_pair_of_replicas_lacks_after_the_anchor() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an intact binding is lost with its block")]
-fn known_issue_answers_a_retry_beside_a_record_that_no_replica_has() {
+fn answers_a_retry_beside_a_record_that_no_replica_has() {
     let fixture = create_anchored_fixture();
     flip_bits(&fixture, [&[1]; 3]);
     let _dev = fixture.start_dev("--nothing-lost", "ready");
     let requests = &fixture.manifest.requests;
     assert_eq!(retry_request(&fixture, &requests[1], 3000), None);
     fixture.check_retries(requests.last());
-    let is_original = retry_request(&fixture, &requests[4], 10_000);
-    assert!(is_original.expect("known issue: an intact binding is lost with its block"));
+    fixture.check_retries([&requests[0], &requests[2], &requests[4]]);
 }
