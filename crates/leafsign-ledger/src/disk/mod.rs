@@ -137,6 +137,9 @@ impl Disk {
             }
             checkpoint => checkpoint,
         };
+        if file_system.open_file(upgrade::RELEASED_TAIL_FILE)?.is_some() {
+            file_system.remove_file(upgrade::RELEASED_TAIL_FILE)?;
+        }
         let (state, archive_len) = match checkpoint {
             Some(checkpoint) => {
                 (LedgerState::decode(&checkpoint.state, max_version)?, checkpoint.archive_len)
@@ -285,7 +288,7 @@ pub(crate) fn is_restored_file(name: &str) -> bool {
 /// never renames or removes a file of anyone else.
 fn is_data_file(name: &str) -> bool {
     let name = get_final_name(name);
-    [CHECKPOINT_FILE, replacement::FILE_NAME].contains(&name)
+    [CHECKPOINT_FILE, replacement::FILE_NAME, upgrade::RELEASED_TAIL_FILE].contains(&name)
         || RaftLog::is_own_file(name)
         || Archive::is_own_file(name)
 }

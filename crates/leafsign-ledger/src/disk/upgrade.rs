@@ -25,6 +25,9 @@ use crate::storage::{
     Archive, FileSystem, RaftLog, StorageError, StorageOptions, read_document, write_document,
 };
 
+/// Exists from the start of the replay of format version 1 until its checkpoint is durable.
+pub const RELEASED_TAIL_FILE: &str = "released-tail";
+
 /// The vote, whether the disk counts toward a cold start, the latest restore, and the damage.
 type OldMetadata = (Option<(Term, ReplicaId, bool)>, bool, Option<Epoch>, Damage);
 
@@ -119,9 +122,17 @@ pub fn upgrade_checkpoint(
     let has_tail = continues_checkpoint(&log, replay.get_applied_count(), |entry| {
         replay.is_last_entry(&entry)
     })?;
-    let mut archive =
-        Archive::open(file_system.clone(), options, old.map_or(0, |old| old.archive_len))?;
-    for index in (replay.get_applied_count()..log.get_next_index()).filter(|_| has_tail) {
+    let archive_len = old.map_or(0, |old| old.archive_len);
+    let indexes = replay.get_applied_count()..if has_tail { log.get_next_index() } else { 0 };
+    // An empty archive hides no binding.
+    let needs_check = archive_len > 0 && !indexes.is_empty();
+    let released_tail = needs_check.then(|| save_released_tail(&**file_system, archive_len));
+    let released_tail = released_tail.transpose()?;
+    let mut archive = Archive::open(file_system.clone(), options, archive_len)?;
+    if let Some(released_tail) = released_tail {
+        replay.check_archive(&archive, released_tail)?;
+    }
+    for index in indexes {
         replay.apply_entry(&log.read(index)?, &mut archive)?;
     }
     let state = replay.finish(&archive)?;
@@ -134,4 +145,18 @@ pub fn upgrade_checkpoint(
         Checkpoint { mark, wall_time_ms, archive_len, contains_base: true, state: state.encode() };
     write_checkpoint(&**file_system, Some(&checkpoint))?;
     Ok(Some(checkpoint))
+}
+
+/// Returns the bytes that release 0.1.0 appended after `archive_len`. Opening the archive discards
+/// them, and a repeated replay must not take its own records for them, so the first call saves them.
+fn save_released_tail(
+    file_system: &dyn FileSystem,
+    archive_len: u64,
+) -> Result<Vec<u8>, StorageError> {
+    if let Some(bytes) = read_document(file_system, RELEASED_TAIL_FILE, 1)? {
+        return Ok(bytes);
+    }
+    let bytes = Archive::read_single_file_suffix(file_system, archive_len)?;
+    write_document(file_system, RELEASED_TAIL_FILE, 1, &bytes)?;
+    Ok(bytes)
 }

@@ -20,10 +20,10 @@ use std::collections::{BTreeSet, VecDeque};
 use leafsign_protocol::decode;
 
 use self::convert::convert_state;
-use self::version_1::{AuditRecord, Entry, State};
+use self::version_1::{AuditRecord, Entry, ReleasedTail, State, compute_audit_hash};
 use crate::ReplicaError;
 use crate::state::{AcceptedMark, BlobKind, LedgerState};
-use crate::storage::{Archive, Record, parse_records_at};
+use crate::storage::{Archive, Record, StorageError, parse_records_at};
 
 const SCAN_BYTES: usize = 1 << 20;
 
@@ -62,6 +62,35 @@ impl Replay {
             == self.state.history.get_mark().map(|mark| mark.position))
     }
 
+    /// Call it before the first entry. If `archive` may lack a binding, the replay then follows
+    /// `released_tail`, the bytes that the release appended after the checkpoint.
+    pub fn check_archive(
+        &mut self,
+        archive: &Archive,
+        released_tail: Vec<u8>,
+    ) -> Result<(), ReplicaError> {
+        let mut hash = [0; 32];
+        let result = visit_records(archive, |record| match record {
+            Record::Binding(binding) => {
+                let record = self.state.encode_audit_record(&binding).unwrap_or_default();
+                hash = compute_audit_hash(hash, &record);
+            }
+            Record::Blob { kind, bytes } if kind == BlobKind::AdminAction as u8 => {
+                hash = compute_audit_hash(hash, bytes);
+            }
+            Record::Blob { .. } | Record::Placeholder(_) => {}
+        });
+        match result {
+            Ok(()) if hash == self.state.audit_hash => {}
+            Err(error) if !error.is_corruption() => return Err(error.into()),
+            _ => {
+                tracing::warn!("the archive lacks the checkpoint's audit hash");
+                self.state.released_tail = Some(ReleasedTail::new(archive.len(), released_tail));
+            }
+        }
+        Ok(())
+    }
+
     /// `archive` must end at the previous entry.
     pub fn apply_entry(&mut self, entry: &[u8], archive: &mut Archive) -> Result<(), ReplicaError> {
         let entry = Entry::parse(entry)?;
@@ -74,6 +103,9 @@ impl Replay {
 
     /// Returns the provisional state. It appends nothing to `archive`.
     pub fn finish(self, archive: &Archive) -> Result<LedgerState, ReplicaError> {
+        if let Some(released_tail) = &self.state.released_tail {
+            released_tail.verify_replay(archive)?;
+        }
         // A lost history may have branched off at any of these, so a skip by time starts at the earliest.
         let wall_time_ms =
             self.wall_times_ms.iter().map(|(_, time_ms)| *time_ms).min().unwrap_or(0);
@@ -89,24 +121,31 @@ impl Replay {
 /// Returns the teams that are suspended by name. The state did not tell them from those that a
 /// restore suspended; the audit log does.
 fn list_named_suspensions(archive: &Archive) -> Result<BTreeSet<String>, ReplicaError> {
-    let (reader, mut offset, mut names) = (archive.create_reader(), 0, BTreeSet::new());
-    while offset < archive.len() {
-        let bytes = reader.read_raw(offset, archive.len(), SCAN_BYTES)?;
-        let base_offset = offset;
-        offset += bytes.len() as u64;
-        for record in parse_records_at(&bytes, base_offset) {
-            if let (_, Record::Blob { kind, bytes }) = record?
-                && kind == BlobKind::AdminAction as u8
-                && let Ok(AuditRecord::Admin { action, .. }) = postcard::from_bytes(bytes)
-            {
-                match action.split_once(" team ") {
-                    Some(("suspend", name)) => _ = names.insert(name.to_owned()),
-                    Some(("resume", name)) => _ = names.remove(name),
-                    _ if action == "resume all teams" => names.clear(),
-                    _ => {}
-                }
+    let mut names = BTreeSet::new();
+    visit_records(archive, |record| {
+        if let Record::Blob { kind, bytes } = record
+            && kind == BlobKind::AdminAction as u8
+            && let Ok(AuditRecord::Admin { action, .. }) = postcard::from_bytes(bytes)
+        {
+            match action.split_once(" team ") {
+                Some(("suspend", name)) => _ = names.insert(name.to_owned()),
+                Some(("resume", name)) => _ = names.remove(name),
+                _ if action == "resume all teams" => names.clear(),
+                _ => {}
             }
         }
-    }
+    })?;
     Ok(names)
+}
+
+fn visit_records(archive: &Archive, mut visit: impl FnMut(Record<'_>)) -> Result<(), StorageError> {
+    let (reader, mut offset) = (archive.create_reader(), 0);
+    while offset < archive.len() {
+        let bytes = reader.read_raw(offset, archive.len(), SCAN_BYTES)?;
+        for item in parse_records_at(&bytes, offset) {
+            visit(item?.1);
+        }
+        offset += bytes.len() as u64;
+    }
+    Ok(())
 }

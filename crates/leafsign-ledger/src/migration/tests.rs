@@ -1,5 +1,7 @@
 //! Tests on the data directories that release 0.1.0 wrote; see `leafsign/tests/golden/README.md`.
 
+mod overwritten_bindings;
+
 use std::process::Command;
 use std::sync::Arc;
 
@@ -183,42 +185,4 @@ fn damaged_directory_is_quarantined() {
         (Damage::Quarantined, false)
     );
     assert!(files.open_file("damaged-archive").unwrap().is_some());
-}
-
-/// Replays the fixture's log up to its second binding, and then that entry's requests again, as retries.
-/// Returns whether those get a leaf.
-fn is_retry_bound_again(is_binding_overwritten: bool) -> bool {
-    let (log, options) = (open_log(&load_replica("killed")), StorageOptions::default());
-    let create_archive = || Archive::open(Arc::new(MemoryFileSystem::new()), &options, 0).unwrap();
-    let (mut state, mut archive, mut index) = (State::default(), create_archive(), 0);
-    let (mut retry, mut records, ranges) = loop {
-        let parse_entry = || Entry::parse(&log.read(index).unwrap()).unwrap();
-        state.apply_entry(parse_entry(), &mut archive).unwrap();
-        archive.flush().unwrap();
-        let records = read_archive(&archive);
-        let bindings = parse_records_at(&records, 0).flatten();
-        let bindings = bindings.filter(|(_, record)| matches!(record, Record::Binding(_)));
-        let ranges = Vec::from_iter(bindings.map(|(range, _)| range));
-        if ranges.len() == 2 {
-            break (parse_entry(), records, ranges);
-        }
-        index += 1;
-    };
-    if is_binding_overwritten {
-        assert_eq!(ranges[0].len(), ranges[1].len());
-        records.copy_within(ranges[0].clone(), ranges[1].start);
-    }
-    let mut archive = create_archive();
-    archive.append_raw(&records).unwrap();
-    retry.position.index += 1;
-    retry.payload.tick.as_mut().unwrap().proposals.iter_mut().for_each(|it| it.counter += 1000);
-    state.apply_entry(retry, &mut archive).is_ok() && archive.len() > records.len() as u64
-}
-
-/// The release gave that leaf to the next request, so an acceptance of this archive would reuse it.
-#[test]
-#[should_panic(expected = "known issue: the replay spends a leaf on a retry")]
-fn known_issue_replay_spends_no_leaf_on_the_retry_of_an_overwritten_binding() {
-    assert!(!is_retry_bound_again(false));
-    assert!(!is_retry_bound_again(true), "known issue: the replay spends a leaf on a retry");
 }

@@ -1,14 +1,27 @@
 //! Conversion of format version 1, which kept the whole stream in one file, into segments.
 
-use super::index;
 use super::segments::Segments;
+use super::{Archive, index};
 use crate::document::{ENVELOPE_LEN, decode_document};
-use crate::{Result, StorageError};
+use crate::{FileSystem, Result, StorageError};
 
 pub const FILE_NAME: &str = "archive";
 pub const INDEX_FILE_NAME: &str = "archive-index";
 const FORMAT_VERSION: u32 = 1;
 const FILE_HEADER_LEN: u64 = ENVELOPE_LEN as u64;
+
+impl Archive {
+    /// Returns the unverified bytes of a version 1 archive from `offset` on, or none without that file.
+    pub fn read_single_file_suffix(file_system: &dyn FileSystem, offset: u64) -> Result<Vec<u8>> {
+        let Some(file) = file_system.open_file(FILE_NAME)? else { return Ok(Vec::new()) };
+        let start = FILE_HEADER_LEN + offset;
+        let len = file.get_len()?.saturating_sub(start);
+        match file.read_range(start, len as usize).map_err(StorageError::classify_read_error) {
+            Err(error) if error.is_corruption() => Ok(Vec::new()),
+            result => result,
+        }
+    }
+}
 
 /// Moves the first `len` bytes of a version 1 archive into segments, if that file exists.
 ///

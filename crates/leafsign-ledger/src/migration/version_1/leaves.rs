@@ -82,6 +82,12 @@ impl Leaves {
         leaf >= self.frontier || self.returned.iter().chain(leased).any(|it| it.contains(&leaf))
     }
 
+    /// Returns whether [`Self::spend_leaf`] would return a leaf.
+    pub fn has_spendable_leaf(&self, now_us: u64, certified_end: u64) -> bool {
+        self.leased + self.returned.get_leaf_count() > 0
+            || self.frontier < certified_end.min(self.get_paced_end(now_us))
+    }
+
     pub fn spend_leaf(&mut self, request: LeaseRequest, certified_end: u64) -> Option<u64> {
         if self
             .leases

@@ -9,12 +9,14 @@ mod admin;
 mod entry;
 mod key;
 mod leaves;
+mod released_tail;
 mod sessions;
 mod signing;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use bytes::Bytes;
 use compact_str::CompactString;
 use leafsign_protocol::{Epoch, KeyId, LogPosition, Mark, SessionId, Slot, decode, encode};
 use serde::{Deserialize, Serialize};
@@ -24,11 +26,12 @@ use self::admin::{Operation, Teams};
 pub use self::entry::Entry;
 use self::entry::{Command, EpochCause, EpochStart, Members, SignerCommand, Tick};
 pub use self::key::Key;
+pub use self::released_tail::ReleasedTail;
 use self::sessions::Sessions;
 use crate::ReplicaError;
 use crate::state::version_4_recovery::Receipt;
 use crate::state::{BlobKind, MICROS_PER_SECOND};
-use crate::storage::{Archive, StorageError};
+use crate::storage::{Archive, BindingRecord, StorageError};
 
 const RECENT_HASH_COUNT: usize = 32_768;
 
@@ -57,6 +60,9 @@ pub struct State {
     last_proposals: BTreeMap<Slot, (u64, u64)>,
     pub recent_operations: VecDeque<Operation>,
     last_sweep_us: u64,
+    /// Decides which requests get a leaf, if the archive may lack a binding.
+    #[serde(skip)]
+    pub released_tail: Option<ReleasedTail>,
 }
 
 #[derive(Default, Deserialize)]
@@ -285,10 +291,25 @@ impl State {
     }
 
     fn extend_audit_chain(&mut self, record: &[u8]) {
-        self.audit_hash =
-            Sha256::new_with_prefix(self.audit_hash).chain_update(record).finalize().into();
+        self.audit_hash = compute_audit_hash(self.audit_hash, record);
         self.audit_record_count += 1;
     }
+
+    /// Returns `None` if this state lacks the team or the key of `binding`.
+    pub fn encode_audit_record(&self, binding: &BindingRecord) -> Option<Bytes> {
+        Some(encode(&AuditRecord::Binding {
+            time_ms: binding.wall_time_ms,
+            team: &self.teams.teams.get(binding.team_id as usize)?.name,
+            key: &self.keys.get(&KeyId(binding.key_id))?.name,
+            request_id: &binding.request_id,
+            leaf_index: binding.leaf_index,
+            digest: &binding.message_digest,
+        }))
+    }
+}
+
+pub fn compute_audit_hash(previous_hash: [u8; 32], record: &[u8]) -> [u8; 32] {
+    Sha256::new_with_prefix(previous_hash).chain_update(record).finalize().into()
 }
 
 impl History {

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use leafsign_protocol::{FencingToken, KeyId, SessionId, TeamId, encode};
+use leafsign_protocol::{FencingToken, KeyId, SessionId, TeamId};
 
+use super::State;
 use super::entry::SignRequest;
 use super::key::contains_leaf;
 use super::leaves::LeaseRequest;
-use super::{AuditRecord, State};
 use crate::state::ADMIN_TEAM_ID;
 use crate::storage::{Archive, BindingRecord, StorageError};
 
@@ -37,16 +37,13 @@ impl State {
             // A binding of an unspent leaf is a misplaced copy of a later record. Taking it for a
             // retry would give each later request the leaf of its predecessor.
             let earlier = earlier.filter(|it| !self.keys[&key_id].leaves.is_unspent(it.leaf_index));
-            if let Some(binding) = self.bind_request(lease, (team_id, key_id), request, earlier) {
+            let subjects = (team_id, key_id);
+            if let Some(binding) =
+                self.bind_request(lease, subjects, request, earlier, archive.len())?
+            {
                 archive.append_binding(&binding)?;
-                self.extend_audit_chain(&encode(&AuditRecord::Binding {
-                    time_ms: binding.wall_time_ms,
-                    team: &self.teams.teams[team_id.0 as usize].name,
-                    key: &self.keys[&key_id].name,
-                    request_id: &binding.request_id,
-                    leaf_index: binding.leaf_index,
-                    digest: &binding.message_digest,
-                }));
+                let record = self.encode_audit_record(&binding).expect("the request is authorized");
+                self.extend_audit_chain(&record);
                 used_key_ids.insert(key_id);
             }
         }
@@ -67,14 +64,15 @@ impl State {
         (is_granted && is_id_valid).then_some((team_id, key_id))
     }
 
-    /// Returns the new binding, unless the request is refused or is a retry.
+    /// Returns the new binding at `offset`, unless the request is refused or is a retry.
     fn bind_request(
         &mut self,
         lease: LeaseRequest,
         (team_id, key_id): (TeamId, KeyId),
         request: SignRequest,
         earlier: Option<BindingRecord>,
-    ) -> Option<BindingRecord> {
+        offset: u64,
+    ) -> Result<Option<BindingRecord>, StorageError> {
         let key = self.keys.get_mut(&key_id).expect("a named key exists");
         let team = &mut self.teams.teams[team_id.0 as usize];
         let is_voided = earlier
@@ -87,11 +85,17 @@ impl State {
         let is_within_limits = team.leaf_quota.is_none_or(|leaf_quota| team.spent < leaf_quota)
             && team.rate_limit.as_ref().is_none_or(|bucket| bucket.get_level(lease.now_us) > 0);
         if !needs_leaf || !is_within_limits || key.is_frozen || key.leaves.get_unspent() == 0 {
-            return None;
+            return Ok(None);
+        }
+        if let Some(released_tail) = &self.released_tail
+            && key.leaves.has_spendable_leaf(lease.now_us, key.get_certified_end())
+            && !released_tail.has_binding(offset, (team_id, key_id), &request)?
+        {
+            return Ok(None);
         }
         let Some(leaf) = key.leaves.spend_leaf(lease, key.get_certified_end()) else {
             key.tree_wait_count += u64::from(key.leaves.pacing.get_level(lease.now_us) > 0);
-            return None;
+            return Ok(None);
         };
         if earlier.is_some() {
             key.leaves.spent -= 1;
@@ -106,7 +110,7 @@ impl State {
             Some(run) if (run.0, run.1, run.2.end) == (index, key_id, leaf) => run.2.end += 1,
             _ => self.unconfirmed_leaves.push_back((index, key_id, leaf..leaf + 1)),
         }
-        Some(BindingRecord {
+        Ok(Some(BindingRecord {
             team_id: team_id.0,
             key_id: key_id.0,
             leaf_index: leaf,
@@ -114,6 +118,6 @@ impl State {
             message_digest: request.message_digest,
             request_id: request.request_id,
             attribution: None,
-        })
+        }))
     }
 }
