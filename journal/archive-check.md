@@ -19,9 +19,7 @@ Release 0.1.0 logged requests and no leaves. Its replay took the request for a r
 A true binding's leaf is spent, so a binding of an unspent leaf is misplaced. The replay of 0.1.0 now ignores such a binding.
 The check of a logged `Bind` passes a binding of the same message and leaf, and `spend_leaf` still refuses that leaf if it is spent. The replicas then agree, and the intact copy repairs the others.
 
-**Open:** the opposite shift. If a binding of 0.1.0 is overwritten on a majority, and the log after the checkpoint has its retry, the replay binds it again, and each later request gets its successor's leaf.
-The chain then fails, so nothing signs before an acceptance. `known_issue_replay_spends_no_leaf_on_the_retry_of_an_overwritten_binding` shows the extra leaf; the reuse is inferred.
-A fix could compare the replay's records with those that the release appended, or void the replayed bindings at an acceptance.
+The opposite shift, in which the replay binds the retry of an overwritten binding again, has [its own entry](released-tail.md).
 
 ## Other damage in one block on every replica
 
