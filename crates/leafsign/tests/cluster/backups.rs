@@ -25,11 +25,11 @@ fn run_json(recorded: &RecordedCluster, script: &str) -> Value {
     serde_json::from_str(&recorded.run_shell(script)).unwrap()
 }
 
-/// Flips a bit in the first file of `directory` whose name starts with `prefix`.
+/// Flips a bit in the last file of `directory` whose name starts with `prefix`.
 fn flip_bit(directory: &Path, prefix: &str) {
     let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     let has_prefix = |path: &Path| path.file_name().unwrap().to_str().unwrap().starts_with(prefix);
-    let path = paths.filter(|path| has_prefix(path)).min().unwrap();
+    let path = paths.filter(|path| has_prefix(path)).max().unwrap();
     let mut bytes = std::fs::read(&path).unwrap();
     bytes[100] ^= 1;
     std::fs::write(path, bytes).unwrap();
@@ -53,7 +53,8 @@ fn finds_and_repairs_a_flipped_bit_in_an_old_record() {
     let binding_count = verify_backup(&recorded, "backup")["binding_count"].clone();
     assert!(binding_count.as_u64() >= Some(100));
 
-    flip_bit(&directory, "archive-");
+    // The second generation may have merged the first one's piece into a longer one, which sorts last.
+    flip_bit(&directory, "archive-0000000000000000-");
     let (verify, restore) = ("leafsign cluster verify-backup", format!("{RESTORE} --data-dir new"));
     recorded.assert_failure(&format!("{verify} --backup backup"), "is corrupt");
     recorded.assert_failure(&format!("{restore} --backup backup"), "is corrupt");
@@ -61,7 +62,7 @@ fn finds_and_repairs_a_flipped_bit_in_an_old_record() {
     assert_eq!(verify_backup(&recorded, "backup")["binding_count"], binding_count);
     recorded.run_shell(&format!("{restore} --backup backup --generation 1"));
 
-    flip_bit(&directory, "checkpoint-");
+    flip_bit(&directory, "checkpoint-0000000001-");
     recorded.assert_failure(&format!("{verify} --backup backup"), "other objects are damaged");
     run_backup(&recorded, "backup");
     assert_eq!(verify_backup(&recorded, "backup")["generations"][0]["number"], 2);
@@ -196,7 +197,7 @@ fn continuous_backup_can_be_copied_repairs_itself_and_follows_moved_replicas() {
         verify_backup(&recorded, "copy");
     }
 
-    flip_bit(&recorded.fixture.cluster.directory().join("backup"), "archive-");
+    flip_bit(&recorded.fixture.cluster.directory().join("backup"), "archive-0000000000000000-");
     let verify = "leafsign cluster verify-backup --backup backup >/dev/null 2>&1; echo $?";
     wait_until("the bit is repaired", || {
         (recorded.run_shell(&format!("set +e; {verify}")).trim() == "0").then_some(())
