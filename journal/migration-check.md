@@ -26,7 +26,7 @@ These 17 runs confirmed 27,216 signatures. No leaf repeated, and every retry ret
 Two observations remain:
 
 - A start that refuses old data has opened the log, which writes its tail and its watermark again. In one of four mistaken restarts the directory's hashes differed afterwards; that run did not record the file. The old release continued on it, and lost nothing.
-- If `recover` is killed after it has logged the migration, its repetition prints `No leaf is skipped`. `key status` has the count that the first attempt skipped.
+- If `recover` is killed after it has logged the migration, its repetition printed `No leaf is skipped`, although the first attempt had skipped some. The state keeps no count per recovery, so the sentence now speaks only of its own run, and names `key status`.
 
 Not run: PostgreSQL and buckets, five replicas, power loss, an unfinished move, and old backups.
 

@@ -387,7 +387,10 @@ pub fn format_plan(plan: &RecoveryPlan) -> String {
         text += &format!("The ledger goes on in generation {generation}.\n");
     }
     text += &match plan.losses.is_empty() {
-        true => "No leaf is skipped.\n".into(),
+        // An interrupted earlier run may have skipped some.
+        true => {
+            "This run skips no leaf; `leafsign key status` counts those of earlier runs.\n".into()
+        }
         false => format_table_with_header(header, rows),
     };
     for name in plan.list_key_losses() {

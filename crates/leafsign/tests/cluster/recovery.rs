@@ -133,7 +133,7 @@ fn stays_sealed_after_a_full_restart_until_nothing_lost() {
     cluster.get_ledger(2).start();
     let output = Runbook::open(FULL_RESTART).run_step(&recorded, "");
     assert!(
-        output.contains("were last written at") && output.contains("No leaf is skipped"),
+        output.contains("were last written at") && output.contains("This run skips no leaf"),
         "{output}"
     );
     recorded.assert_resumed(epoch);
