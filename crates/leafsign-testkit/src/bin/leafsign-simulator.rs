@@ -1,11 +1,15 @@
 //! Runs a range of simulator seeds, and prints a JSON summary.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Context;
 use clap::Parser;
-use leafsign_testkit::simulator::{SimulationSummary, run_seeds, start_log};
+use leafsign_testkit::simulator::{
+    DEFAULT_SEED_TIMEOUT, SeedRunner, SimulationSummary, run_seed, start_log,
+};
 use tracing_subscriber::filter::Targets;
 
 /// Simulates leafsign clusters under random faults; exits with 1 if a promise is violated.
@@ -17,8 +21,11 @@ struct Args {
     first_seed: u64,
     #[arg(long, default_value_t = 1)]
     seed_count: u64,
-    #[arg(long, default_value_t = 1)]
-    threads: usize,
+    #[arg(long, default_value_t = NonZeroUsize::MIN)]
+    threads: NonZeroUsize,
+    /// A seed that runs for this many seconds of real time fails as an endless loop.
+    #[arg(long, default_value_t = DEFAULT_SEED_TIMEOUT.as_secs())]
+    seed_timeout_seconds: u64,
     /// Log to standard error with this filter, such as `warn,leafsign=debug`.
     #[arg(long)]
     log: Option<Targets>,
@@ -31,8 +38,12 @@ fn main() -> anyhow::Result<ExitCode> {
     let args = Args::parse();
     args.log.into_iter().for_each(start_log);
     let summary = if args.merge.is_empty() {
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(args.threads).build()?;
-        pool.install(|| run_seeds(args.first_seed..args.first_seed + args.seed_count))
+        let seed_timeout = Duration::from_secs(args.seed_timeout_seconds);
+        let runner = SeedRunner { thread_count: args.threads.get(), seed_timeout };
+        let seeds = args.first_seed..args.first_seed + args.seed_count;
+        runner.run_seeds(seeds, run_seed, |seed, violation| {
+            eprintln!("seed {seed} fails the check {:?}", violation.property)
+        })
     } else {
         merge_summaries(&args.merge)?
     };

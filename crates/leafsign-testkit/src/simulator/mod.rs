@@ -13,6 +13,7 @@
 //! | `latency` | regions, and the latency of requests in simulated time |
 //! | `faults`, `copies`, `prefix`, `schedule` | each fault, and the random choice among them |
 //! | `checker`, `durability`, `progress`, `history` | the checks, and the history that they read |
+//! | `runner`, `report` | runs many seeds, and sums their results |
 
 mod call;
 mod checker;
@@ -36,6 +37,7 @@ mod prefix;
 mod progress;
 mod replica;
 mod report;
+mod runner;
 mod schedule;
 mod settings;
 mod signer;
@@ -52,7 +54,6 @@ mod world;
 use std::ops::Range;
 
 use fastrand::Rng;
-use rayon::prelude::*;
 
 pub use self::call::{ADMIN_TOKEN, Answer, Request};
 pub use self::client_state::CallResult;
@@ -62,6 +63,7 @@ pub use self::fault_kinds::{
 };
 pub use self::network::{Cut, NodeId, Noise};
 pub use self::report::{Property, Report, SimulationSummary, Violation};
+pub use self::runner::{DEFAULT_SEED_TIMEOUT, SeedRunner};
 use self::schedule::Schedule;
 pub use self::settings::{Build, Settings};
 pub use self::store::StoreDegradation;
@@ -73,11 +75,9 @@ pub use self::world::World;
 /// One of this many seeds starts with an archive whose unanchored prefix needs a verification.
 const PREFIX_SEED_PERIOD: u64 = 12;
 
-/// Runs each of `seeds` on the current rayon pool.
+/// Runs each of `seeds` with the default timeout, on all cores.
 pub fn run_seeds(seeds: Range<u64>) -> SimulationSummary {
-    let summaries =
-        seeds.into_par_iter().map(|seed| SimulationSummary::from_report(seed, run_seed(seed)));
-    summaries.reduce(SimulationSummary::default, SimulationSummary::merge)
+    SeedRunner::default().run_seeds(seeds, run_seed, |_, _| {})
 }
 
 /// Runs the configuration and the random faults of `seed`.

@@ -255,8 +255,12 @@ pub fn describe_status(status: &ReplicaStatus) -> String {
     let damage = status.damaged_archive_offset.map_or(String::new(), |offset| {
         format!(", damaged at {offset}, unindexed at {:?}", status.unindexed_archive_offset.0)
     });
+    let lost_ranges = Some(&status.lost_ranges.0).filter(|ranges| !ranges.is_empty());
+    let losses = lost_ranges.map_or(String::new(), |ranges| format!(", lost {ranges:?}"));
+    let verification = status.archive_verification.0.as_ref();
+    let verification = verification.map_or(String::new(), |it| format!(", {it:?}"));
     format!(
-        "{id} is {role:?} and {:.200}, log {last_log}, applied {applied_index}{damage}",
+        "{id} is {role:?} and {:.200}, log {last_log}, applied {applied_index}{damage}{losses}{verification}",
         format!("{readiness:?}")
     )
 }

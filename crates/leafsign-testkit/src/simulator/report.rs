@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 /// Sums of events, by name.
 pub type Counters = BTreeMap<String, u64>;
 
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub struct Report {
     pub violation: Option<Violation>,
     pub counters: Counters,
@@ -50,6 +50,8 @@ pub enum Property {
     Progress,
     /// No process panics, or stops without a disk fault.
     Stability,
+    /// The run ends within its timeout, so no step loops endlessly.
+    Termination,
 }
 
 /// The results of many runs. Summaries of disjoint seed ranges can be merged.
