@@ -23,6 +23,7 @@ pub mod exit;
 pub mod files;
 pub mod formats;
 pub mod input;
+mod key_files;
 pub mod login;
 pub mod output;
 pub mod output_file;

@@ -7,6 +7,7 @@ use leafsign_protocol::admin::{
     KeyPage, KeyStatus, KeyUpdate, TeamSpec, TeamStatus, TeamUpdate, TokenRole, TokenStatus,
 };
 use leafsign_protocol::http::{CreateKeyBody, CreateTokenBody, NewToken, TeamList, TokenList};
+use leafsign_protocol::key_import::ImportKeyBody;
 use leafsign_protocol::limits::MAX_PAGE_ITEM_COUNT;
 use leafsign_protocol::operation::KEY_CREATION_HEDGE_TIME;
 use leafsign_protocol::{ErrorCode, Refusal, TokenHash, derive_secret, format_token};
@@ -25,7 +26,17 @@ const KEY_CREATION_TIME: Duration = Duration::from_secs(6 * 3600);
 impl Client {
     /// Creates a key and returns once it can sign.
     pub async fn create_key(&self, body: &CreateKeyBody) -> Result<KeyStatus, Error> {
-        let mut request = create_json_request(Method::POST, "/v1/keys".into(), body);
+        self.request_key(create_json_request(Method::POST, "/v1/keys".into(), body)).await
+    }
+
+    /// Imports the key of another signer under the name `key`. It starts frozen.
+    pub async fn import_key(&self, key: &str, body: &ImportKeyBody) -> Result<KeyStatus, Error> {
+        let path = format_path("key", key, "/import")?;
+        self.request_key(create_json_request(Method::POST, path, body)).await
+    }
+
+    /// Sends a request that builds a key's first trees.
+    async fn request_key(&self, mut request: Request) -> Result<KeyStatus, Error> {
         request.max_processing_time = KEY_CREATION_TIME;
         self.send_identified(request, KEY_CREATION_HEDGE_TIME, decode_json).await?.result
     }

@@ -1,9 +1,10 @@
-//! Encodings of public keys and signatures (RFC 8554, RFC 9708).
+//! Encodings of public keys and signatures (RFC 8554, RFC 9708), and the private keys of other signers.
 
 #![forbid(unsafe_code)]
 
 mod c_array;
 mod key_info;
+mod private_key;
 mod text;
 
 use leafsign_lms::{HssPublicKey, LmsPublicKey, VerifyError, encode_hss_public_key};
@@ -13,6 +14,7 @@ use utoipa::ToSchema;
 pub use crate::c_array::format_c_array;
 pub use crate::key_info::{HSS_ALGORITHM, create_key_info, unwrap_key_info};
 use crate::key_info::{decode_key_info, encode_key_info};
+pub use crate::private_key::{PrivateKey, PrivateKeyError};
 use crate::text::{Content, decode_if_text};
 pub use crate::text::{decode_documents, encode_pem};
 

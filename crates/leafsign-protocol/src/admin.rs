@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::audit::{AuditPage, AuditQuery};
+use crate::key_import::KeyImport;
 use crate::login::{Login, LoginRule};
 use crate::{Appended, DeviceProfile, Refusal, TokenHash};
 
@@ -192,6 +193,8 @@ pub struct KeySpec {
     pub profile: Option<DeviceProfile>,
     pub held_leaves: Option<u64>,
     pub recovery_leaves: Option<u64>,
+    /// Without it the ledger generates the seed.
+    pub import: Option<Box<KeyImport>>,
 }
 
 /// Changes to a key; absent fields stay as they are.
@@ -270,6 +273,9 @@ pub struct KeyStatus {
     /// The part of `leased` that is set aside for later generations.
     #[serde(default)]
     pub recovery_leaves: u64,
+    /// The part of `skipped` that precedes the first leaf of an imported key.
+    #[serde(default)]
+    pub skipped_by_import: u64,
 }
 
 /// Keys in name order.

@@ -13,6 +13,7 @@ mod certificates;
 mod expected_key;
 pub mod http;
 mod ids;
+pub mod key_import;
 pub mod limits;
 pub mod links;
 pub mod login;

@@ -104,6 +104,10 @@ pub enum Mutant {
     AcceptsSectorsBeforeWrite,
     /// A restore ignores the sectors that the records hold.
     RestoreChoosesSectorsAgain,
+    /// G4: an import starts at the lower tree that has its first unused leaf.
+    ImportsUsedLowerTree,
+    /// G4: an imported key counts its sectors from the generation of the import.
+    ImportsIntoFirstSector,
     /// A restore trusts records whose ceilings are below those in its data.
     IgnoresLowCeilings,
     /// A restore trusts records that hold a lost mark.

@@ -68,6 +68,13 @@ impl Sectors {
         Ok(Self { first_generation: generation, recovery_start })
     }
 
+    /// Returns the sectors of an imported key. Histories that know nothing of each other can import
+    /// one key, so the result depends only on `params`, and no release may change it.
+    pub fn for_imported_key(params: KeyParams) -> Self {
+        let recovery_start = params.capacity() - get_default_recovery_leaves(params);
+        Self { first_generation: 0, recovery_start }
+    }
+
     /// Returns the sectors of a key from before the sectors, of which generation 0 needs the first
     /// `committed_count` leaves.
     ///
@@ -165,6 +172,16 @@ mod tests {
         let params = parse_params("h5w8");
         assert_eq!(Sectors::for_new_key(params, 0, None).unwrap().recovery_start, 32);
         assert_eq!(Sectors::for_existing_key(params, 3).recovery_start, 32);
+    }
+
+    #[test]
+    fn sectors_of_an_imported_key_never_change() {
+        for (text, recovery_start) in
+            [("h5w8", 32), ("h10w8", 896), ("h5w1/h5w1", 896), ("h25w8/h25w8", 7 << 47)]
+        {
+            let sectors = Sectors::for_imported_key(parse_params(text));
+            assert_eq!(sectors, Sectors { first_generation: 0, recovery_start });
+        }
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! `leafsign key`: create, inspect and freeze keys.
+//! `leafsign key`: create, import, inspect and freeze keys.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -15,6 +15,7 @@ use leafsign_protocol::http::CreateKeyBody;
 use serde_json::json;
 
 use crate::formats::PublicKeyFormatOption;
+use crate::key_files::ImportArgs;
 use crate::output::{
     format_table, format_table_with_header, is_standard_output, print_bytes, print_result,
     reserve_standard_output,
@@ -32,6 +33,8 @@ const CAPACITY_BAR_LEN: u64 = 40;
 pub enum Action {
     /// Create a key, and wait until it can sign
     Create(CreateArgs),
+    /// Continue a key of hash-sigs or pyhsslms, which must never sign with it again; it starts frozen
+    Import(ImportArgs),
     /// List the keys that the token may use
     List,
     /// Show a key's capacity, rate and forecast
@@ -114,6 +117,7 @@ pub async fn run(
     };
     match action {
         Action::Create(args) => create_key(client, args, options).await,
+        Action::Import(args) => import_key(client, args, options).await,
         Action::List => {
             let keys = client.list_keys().await?;
             print_result(options, &json!({ "keys": keys }), |_| format_keys(&keys))
@@ -145,14 +149,37 @@ async fn create_key(
     let body =
         CreateKeyBody { name, params, hash, max_rate, profile, held_leaves, recovery_leaves };
     body.parse_params().map_err(|refusal| UsageError(refusal.to_string()))?;
-    let spinner = ProgressBar::new_spinner().with_message("building the key's first trees");
-    spinner.enable_steady_tick(Duration::from_millis(100));
-    let result = client.create_key(&body).await;
-    spinner.finish_and_clear();
+    let result = wait_for_build(client.create_key(&body)).await;
     print_result(options, &result?, |key| {
         format_status(key)
             + &profile.map(|profile| format_next_steps(profile, &key.name)).unwrap_or_default()
     })
+}
+
+async fn import_key(
+    client: &Client,
+    args: ImportArgs,
+    options: &GlobalOptions,
+) -> anyhow::Result<ExitCode> {
+    let status = wait_for_build(client.import_key(&args.name, &args.create_body()?)).await?;
+    print_result(options, &status, |key| {
+        format!(
+            "{}\n\nThe key starts at leaf {}. Take a backup, make sure that no other copy of it can sign, \
+             and run `leafsign key unfreeze {}`.",
+            format_status(key).trim_end(),
+            key.skipped_by_import,
+            key.name
+        )
+    })
+}
+
+/// Shows a spinner while `request` runs.
+async fn wait_for_build<T>(request: impl Future<Output = T>) -> T {
+    let spinner = ProgressBar::new_spinner().with_message("building the key's first trees");
+    spinner.enable_steady_tick(Duration::from_millis(100));
+    let result = request.await;
+    spinner.finish_and_clear();
+    result
 }
 
 async fn write_public_key(
@@ -205,6 +232,10 @@ fn format_status(key: &KeyStatus) -> String {
     };
     let (by_restore, by_faulty_tree) =
         (HumanCount(key.skipped_by_restore), HumanCount(key.skipped_by_faulty_tree));
+    let by_import = match key.skipped_by_import {
+        0 => String::new(),
+        leaf_count => format!("{} by the import, ", HumanCount(leaf_count)),
+    };
     let backup = if key.backed_up {
         "a backup holds this key"
     } else {
@@ -220,7 +251,7 @@ fn format_status(key: &KeyStatus) -> String {
         (
             "  x skipped",
             format!(
-                "{} ({by_restore} by restores, {by_faulty_tree} in faulty trees)",
+                "{} ({by_import}{by_restore} by restores, {by_faulty_tree} in faulty trees)",
                 HumanCount(key.skipped)
             ),
         ),

@@ -15,7 +15,7 @@ use super::requests::{Content, Proposer};
 use super::{Action, Replica};
 use crate::state::{CeilingId, LedgerState};
 use crate::timing::KEY_UPLOAD_TIMEOUT;
-use crate::vault::{GeneratedKey, KeyOrigin, PartialKey};
+use crate::vault::{GeneratedKey, KeyOrigin, KeySource, PartialKey};
 use crate::work::{AdminQuery, Job, JobQueueKind, Waiter};
 
 impl Replica {
@@ -78,9 +78,16 @@ impl Replica {
             Ok(false) => return self.enqueue_query(waiter, mark, deadline, query, actions),
             Ok(true) if self.is_ledger_full() => Refusal::LedgerFull,
             Ok(true) => {
-                let origin = KeyOrigin { name: spec.name.clone(), params: spec.params, mark };
+                let source = match &spec.import {
+                    Some(import) => KeySource::Imported(spec.params, import.clone()),
+                    None => KeySource::Random(KeyOrigin {
+                        name: spec.name.clone(),
+                        params: spec.params,
+                        mark,
+                    }),
+                };
                 if !self.key_builds.contains(operation_id)
-                    && !self.start_job(Job::start_key(operation_id, origin), actions)
+                    && !self.start_job(Job::start_key(operation_id, source), actions)
                 {
                     return self.defer_submission(waiter, actions);
                 }

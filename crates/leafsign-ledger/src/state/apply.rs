@@ -13,7 +13,7 @@ use super::decision::{
 use super::effects::{Effects, Reply};
 use super::limits::truncate_description;
 use super::records::{BlobKind, Records};
-use super::{Key, LedgerState, Session, Team, Token};
+use super::{Key, KeyIndex, LedgerState, Session, Team, Token};
 use crate::consensus::Entry;
 use crate::storage::{MAX_BLOB_LEN, StorageError};
 
@@ -357,6 +357,10 @@ impl LedgerState {
                 self.create_key(new_key, change.operation_id, records)?;
                 self.record_refusal_index();
             }
+            AdminEvent::ImportKey { key, first_leaf } => {
+                self.import_key(key, first_leaf, change.operation_id, records)?;
+                self.record_refusal_index();
+            }
             AdminEvent::SetKeyFrozen { key_index, is_frozen } => {
                 self.get_key_mut(key_index)?.is_frozen = is_frozen
             }
@@ -440,12 +444,12 @@ impl LedgerState {
         ensure(exist, CheckFailure::UnknownSubject)
     }
 
-    fn create_key(
+    pub(super) fn create_key(
         &mut self,
         new_key: NewKey,
         operation_id: u128,
         records: &mut Records<'_>,
-    ) -> Result<(), ApplyError> {
+    ) -> Result<KeyIndex, ApplyError> {
         let upload = self.take_upload()?;
         let is_new =
             self.find_key(&new_key.name).is_err() && !self.key_ids.contains_key(&new_key.id);
@@ -457,9 +461,11 @@ impl LedgerState {
         key.limit_to_sector(self.get_generation());
         let layout = key.get_layout();
         let offsets = upload.slices.iter().map(|slice| layout.append_slice(slice, records));
-        key.store_tree(0, offsets.collect::<Result<_, _>>()?, self.header.clock.index);
-        self.add_key(key);
-        Ok(())
+        // The upload of an imported key has no lower tree.
+        if !upload.slices.is_empty() {
+            key.store_tree(0, offsets.collect::<Result<_, _>>()?, self.header.clock.index);
+        }
+        Ok(self.add_key(key))
     }
 
     fn take_upload(&mut self) -> Result<TreeUpload, CheckFailure> {

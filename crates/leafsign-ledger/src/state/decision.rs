@@ -320,6 +320,11 @@ pub enum AdminEvent {
         max_rate: u64,
         burst: u64,
     },
+    /// Takes the upload, which has the top tree. The key starts frozen at `first_leaf`.
+    ImportKey {
+        key: NewKey,
+        first_leaf: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -468,7 +473,7 @@ impl AdminEvent {
             | Self::SetLoginRule(_)
             | Self::DeleteLoginRule { .. } => 0,
             Self::RevokeCertificates(_) => 4,
-            Self::SetKeyRate { .. } => 5,
+            Self::SetKeyRate { .. } | Self::ImportKey { .. } => 5,
         }
     }
 }

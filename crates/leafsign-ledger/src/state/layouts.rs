@@ -341,6 +341,7 @@ impl From<LeavesLayout> for Leaves {
             skipped_by_restore: layout.skipped_by_restore,
             skipped_by_faulty_tree: layout.skipped_by_faulty_tree,
             skipped_by_refusal: layout.skipped_by_refusal,
+            skipped_by_import: 0,
             frontier: layout.frontier,
             ceiling: layout.ceiling,
             pacing: layout.pacing,

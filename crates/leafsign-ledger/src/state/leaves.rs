@@ -23,6 +23,7 @@ pub struct Leaves {
     pub skipped_by_restore: u64,
     pub skipped_by_faulty_tree: u64,
     pub skipped_by_refusal: u64,
+    pub skipped_by_import: u64,
     /// The lowest leaf never leased.
     pub frontier: u64,
     /// No leaf at or above it is leased. The reservation stores hold at least this value (S1).
@@ -44,6 +45,7 @@ impl Leaves {
             skipped_by_restore: 0,
             skipped_by_faulty_tree: 0,
             skipped_by_refusal: 0,
+            skipped_by_import: 0,
             frontier: 0,
             ceiling: 0,
             pacing,
@@ -53,7 +55,10 @@ impl Leaves {
     }
 
     pub fn get_skipped(&self) -> u64 {
-        self.skipped_by_restore + self.skipped_by_faulty_tree + self.skipped_by_refusal
+        self.skipped_by_restore
+            + self.skipped_by_faulty_tree
+            + self.skipped_by_refusal
+            + self.skipped_by_import
     }
 
     /// Returns the end of the leaves that this generation may use.
@@ -161,6 +166,14 @@ impl Leaves {
 
     pub(super) fn skip_faulty(&mut self, leaves: Range<u64>, now_us: u64) {
         self.skipped_by_faulty_tree += self.remove_unspent(leaves, now_us);
+        self.check_counters();
+    }
+
+    /// Skips the leaves of a new key that precede `first_leaf`.
+    pub(super) fn skip_imported(&mut self, first_leaf: u64) {
+        assert_eq!(self.frontier, 0, "an imported key has leased a leaf");
+        (self.skipped_by_import, self.frontier) = (first_leaf, first_leaf);
+        self.recovery_leaves = self.recovery_leaves.min(self.capacity - first_leaf);
         self.check_counters();
     }
 

@@ -18,6 +18,7 @@ mod epoch;
 mod hashed_map;
 mod history;
 mod key;
+mod key_import;
 mod layouts;
 mod leaves;
 pub mod limits;

@@ -1,4 +1,4 @@
-//! Draws a master seed, and builds the top tree and the first signing tree. A tall tree takes
+//! Draws or imports a master seed, and builds the top tree and the first signing tree. A tall tree takes
 //! minutes, so the work is divided into steps, between which it can be dropped.
 
 use std::fmt;
@@ -7,6 +7,7 @@ use aws_lc_rs::aead::{NONCE_LEN, Nonce};
 use aws_lc_rs::hkdf::{HKDF_SHA384, Salt};
 use bytes::Bytes;
 use leafsign_lms::{KeyParams, TreeSecret, encode_hss_public_key};
+use leafsign_protocol::key_import::KeyImport;
 use leafsign_protocol::signer::has_stored_leaves;
 use leafsign_protocol::{KeyId, Mark, encode};
 use rayon::prelude::*;
@@ -29,6 +30,13 @@ pub struct KeyOrigin {
     pub params: KeyParams,
     /// An entry that was committed after the request arrived. Its hash covers the whole history.
     pub mark: Mark,
+}
+
+/// Where the master seed of a new key comes from.
+#[derive(Clone, Debug)]
+pub enum KeySource {
+    Random(KeyOrigin),
+    Imported(KeyParams, Box<KeyImport>),
 }
 
 /// A new key whose trees are being built.
@@ -73,12 +81,19 @@ impl PartialKey {
         let params = origin.params;
         let top_secret = parse_top_secret(params, &*secret);
         let lower_secret = params.lower().map(|lower| top_secret.derive_child(0, lower));
-        let create_tree =
-            |secret| PartialTree { secret, has_leaves: false, subtree_count: 0, nodes: Vec::new() };
-        let mut trees: Vec<_> =
-            [top_secret].into_iter().chain(lower_secret).map(create_tree).collect();
-        trees.last_mut().expect("a key has a tree").has_leaves = has_stored_leaves(params.bottom());
+        let mut trees = vec![PartialTree::new(top_secret, params.lower().is_none())];
+        trees.extend(lower_secret.map(|secret| PartialTree::new(secret, true)));
         Self { params, secret, trees }
+    }
+
+    /// Builds only the top tree. The leader chooses the first lower tree, and the signers build it.
+    pub(crate) fn from_import(params: KeyParams, import: &KeyImport) -> Self {
+        let identifier = import.parse_identifier(params).expect("the request was checked");
+        let mut secret = Zeroizing::new([0; SECRET_LEN]);
+        secret[..identifier.len()].copy_from_slice(&identifier);
+        secret[identifier.len()..].copy_from_slice(&*import.seed);
+        let tree = PartialTree::new(parse_top_secret(params, &*secret), params.lower().is_none());
+        Self { params, secret, trees: vec![tree] }
     }
 
     /// Returns the leaves that are built, and those that the key needs.
@@ -109,6 +124,11 @@ impl fmt::Debug for PartialKey {
 }
 
 impl PartialTree {
+    fn new(secret: TreeSecret, signs_messages: bool) -> Self {
+        let has_leaves = signs_messages && has_stored_leaves(secret.params());
+        Self { secret, has_leaves, subtree_count: 0, nodes: Vec::new() }
+    }
+
     fn is_complete(&self) -> bool {
         self.subtree_count == self.secret.params().subtree_count()
     }
@@ -144,7 +164,8 @@ impl KeyEncryptionKey {
     /// Wraps the seed of `key`, whose trees are complete.
     pub(crate) fn finish_key(&self, key: &PartialKey) -> GeneratedKey {
         let PartialKey { params, secret, trees } = key;
-        let slices = trees.last().expect("a key has a tree").create_slices();
+        let signing_tree = trees.get(params.level_count() as usize - 1);
+        let slices = signing_tree.map(PartialTree::create_slices).unwrap_or_default();
         let top_slices = trees[0].create_slices();
         let roots: Vec<_> = top_slices.iter().map(|slice| &slice.subtree_roots[..]).collect();
         let top_summary =

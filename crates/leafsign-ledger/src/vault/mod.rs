@@ -18,7 +18,7 @@ use leafsign_protocol::{Mark, encode};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
-pub use self::generation::{GeneratedKey, KeyOrigin, PartialKey};
+pub use self::generation::{GeneratedKey, KeyOrigin, KeySource, PartialKey};
 use crate::ReplicaError;
 use crate::state::{CertificateHash, KeyIdentity};
 

@@ -191,6 +191,7 @@ impl Snapshot {
             profile: key.policy.profile,
             held_leaves: key.policy.held_leaves,
             recovery_leaves: leaves.recovery_leaves,
+            skipped_by_import: leaves.skipped_by_import,
         }
     }
 

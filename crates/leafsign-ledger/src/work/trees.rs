@@ -13,13 +13,16 @@ use super::stored_tree::StoredTree;
 use crate::ReplicaError;
 use crate::state::TreeLocation;
 use crate::storage::StorageError;
-use crate::vault::{KeyOrigin, PartialKey};
+use crate::vault::{KeySource, PartialKey};
 
 impl Job {
     /// Takes the first step in building a key.
-    pub fn start_key(operation_id: u128, origin: KeyOrigin) -> Self {
+    pub fn start_key(operation_id: u128, source: KeySource) -> Self {
         Self::new(JobQueueKind::Build, move |context| {
-            let key = PartialKey::new(&origin, &context.fill_random);
+            let key = match source {
+                KeySource::Random(origin) => PartialKey::new(&origin, &context.fill_random),
+                KeySource::Imported(params, import) => PartialKey::from_import(params, &import),
+            };
             Ok(advance_key(context, operation_id, key.into()))
         })
     }

@@ -127,14 +127,14 @@ macro_rules! define_layout {
     };
 }
 
-define_layout!(KeySpec { name: String, params, max_rate, profile, held_leaves } added { recovery_leaves });
+define_layout!(KeySpec { name: String, params, max_rate, profile, held_leaves } added { recovery_leaves, import });
 define_layout!(KeyUpdate { profile: Option<DeviceProfile>, held_leaves } added { max_rate });
 define_layout!(KeyStatus {
     name: String, params, hash, state, max_rate, burst, capacity, spent, skipped, leased, remaining,
     skipped_by_restore, skipped_by_faulty_tree, reserved, reuse_suspected, public_key, ready,
     built_leaves, tree_waits, recent_leaves_per_hour, exhaustion_forecast_ms, backed_up,
     hour_old_restore_cost, created_at_ms, profile, held_leaves
-} added { recovery_leaves });
+} added { recovery_leaves, skipped_by_import });
 
 #[cfg(test)]
 mod tests {

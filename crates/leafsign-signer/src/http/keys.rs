@@ -13,6 +13,7 @@ use leafsign_protocol::ErrorCode;
 use leafsign_protocol::admin::{AdminRequest, KeyPage, KeySpec, KeyState, KeyStatus, KeyUpdate};
 use leafsign_protocol::audit::{AuditPage, AuditQuery};
 use leafsign_protocol::http::CreateKeyBody;
+use leafsign_protocol::key_import::ImportKeyBody;
 use leafsign_protocol::limits::{MAX_AUDIT_PAGE_ITEM_COUNT, MAX_PAGE_ITEM_COUNT, check_name};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -34,6 +35,7 @@ pub(super) fn create_routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
         .routes(routes!(create_key, list_keys))
         .routes(routes!(get_key, update_key))
+        .routes(routes!(import_key))
         .routes(routes!(get_public_key))
         .routes(routes!(freeze_key))
         .routes(routes!(unfreeze_key))
@@ -65,7 +67,8 @@ async fn create_key(
     check_name("key", &body.name)?;
     let params = body.parse_params()?;
     let CreateKeyBody { name, max_rate, profile, held_leaves, recovery_leaves, .. } = body;
-    let spec = KeySpec { name, params, max_rate, profile, held_leaves, recovery_leaves };
+    let spec =
+        KeySpec { name, params, max_rate, profile, held_leaves, recovery_leaves, import: None };
     let mut key = *call_ledger!(caller, AdminRequest::CreateKey(spec), Key);
 
     let mut poll_interval = MIN_POLL_INTERVAL;
@@ -82,6 +85,23 @@ async fn create_key(
         })?;
     }
     Ok((StatusCode::CREATED, Json(key)))
+}
+
+/// Import the key of another signer, which must never sign with it again (admin)
+///
+/// The key starts frozen. The check of its public key takes minutes for a height of 20 or 25.
+#[utoipa::path(
+    post, path = "/v1/keys/{key}/import", tag = "keys", params(("key" = String, Path)), request_body = ImportKeyBody,
+    responses((status = CREATED, description = "The imported key", body = KeyStatus), ApiError)
+)]
+async fn import_key(
+    mut caller: Caller,
+    Path(name): Path<String>,
+    _: Query<NoFields>,
+    body: Body,
+) -> ApiResult<(StatusCode, Json<KeyStatus>)> {
+    let spec = receive_json::<ImportKeyBody>(&mut caller, body).await?.to_spec(&name)?;
+    Ok((StatusCode::CREATED, Json(*call_ledger!(caller, AdminRequest::CreateKey(spec), Key))))
 }
 
 /// List the keys that the token may use

@@ -187,7 +187,9 @@ impl History {
                 }
             }
             Decision::Change(change) => {
-                if let AdminEvent::CreateKey(key) = &change.event {
+                if let AdminEvent::CreateKey(key) | AdminEvent::ImportKey { key, .. } =
+                    &change.event
+                {
                     Arc::make_mut(&mut outline.public_keys).push(key.public_key.clone());
                 }
             }

@@ -57,6 +57,7 @@ pub async fn create_workload(
             profile: None,
             held_leaves: None,
             recovery_leaves: None,
+            import: None,
         })
     });
     send_requests(config, keys.collect()).await?;

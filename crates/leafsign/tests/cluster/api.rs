@@ -310,6 +310,8 @@ fn the_openapi_document_is_complete_and_its_references_resolve() {
         let pointer = reference.split('"').next().unwrap();
         assert!(document.pointer(pointer).is_some(), "{pointer} is undefined");
     }
+    let public_key = format!("000000010000000500000004{}", "00".repeat(48));
+    let import_body = json!({ "params": "h5w8", "seed": "00".repeat(32), "public_key": public_key, "first_leaf": 0 }).to_string();
     let mut operation_count = 0;
     for (path, operations) in document["paths"].as_object().unwrap() {
         for method in operations.as_object().unwrap().keys() {
@@ -320,11 +322,12 @@ fn the_openapi_document_is_complete_and_its_references_resolve() {
                 ("post", "/v1/login-rules") => {
                     r#"{"name": "x", "team": "x", "issuer": "https://x.invalid", "claims": {"sub": "x"}}"#
                 }
+                (_, "/v1/keys/{key}/import") => &import_body,
                 (_, "/v1/keys/{key}/sign-batch") => r#"{"requests": []}"#,
                 _ => "",
             };
             let needs_token = path.starts_with("/v1") && path != "/v1/time";
-            expect_status(request.body(body), if needs_token { 401 } else { 200 });
+            expect_status(request.body(body.to_owned()), if needs_token { 401 } else { 200 });
             let parameters = operations[method]["parameters"].to_string();
             let is_change = method != "get" && !path.contains("/sign");
             assert_eq!(
@@ -338,7 +341,7 @@ fn the_openapi_document_is_complete_and_its_references_resolve() {
         }
     }
     assert_eq!(document["components"]["securitySchemes"]["operation"]["name"], "Authorization");
-    assert_eq!(operation_count, 28);
+    assert_eq!(operation_count, 29);
 }
 
 #[test]

@@ -51,8 +51,20 @@ pub fn check_key_request(
                 "the ledger has reached its limit of {MAX_KEY_COUNT} keys"
             )))
         }
-        Err(_) => Ok(true),
+        Err(_) => find_import_start(state, spec).map(|_| true),
     }
+}
+
+/// Returns the first leaf of an imported key, and `None` for any other (G4).
+fn find_import_start(state: &LedgerState, spec: &KeySpec) -> Result<Option<u64>, Refusal> {
+    let Some(import) = &spec.import else { return Ok(None) };
+    if !state.header.has_version_5() {
+        let cause = "an import needs cluster version 5; finish the upgrade";
+        return Err(Refusal::InvalidRequest(cause.into()));
+    }
+    import.parse_identifier(spec.params)?;
+    state.check_import_is_new(&import.public_key)?;
+    state.compute_import_start(spec.params, import.first_leaf).map(Some)
 }
 
 pub(super) fn decide_admin_request(
@@ -127,17 +139,19 @@ pub(super) fn decide_key_creation(
     let KeyCreation { operation_id, token_hash, spec, key } = creation;
     let mut result = check_key_request(entry.get_state(), *operation_id, token_hash, spec);
     if result == Ok(true) {
-        result = check_key_is_new(entry.get_state(), key).map(|()| true);
+        result = match &spec.import {
+            None => check_key_is_new(entry.get_state(), key).map(|()| true),
+            Some(import) if import.public_key == key.public_key => Ok(true),
+            Some(_) => Err(Refusal::InvalidRequest(
+                "the public key does not match the private key: the seed yields another root"
+                    .into(),
+            )),
+        };
     }
     if result == Ok(true) {
         let default_rate = (spec.params.capacity() / DEFAULT_LIFETIME_SECONDS).clamp(1, MAX_RATE);
         let max_rate = spec.max_rate.unwrap_or(default_rate);
-        let description = format!(
-            "create key {} ({}, public key {})",
-            spec.name,
-            spec.params,
-            hex::encode(&key.public_key)
-        );
+        let details = format!("{}, public key {}", spec.params, hex::encode(&key.public_key));
         let new_key = NewKey {
             id: key.id,
             name: spec.name.as_str().into(),
@@ -148,7 +162,16 @@ pub(super) fn decide_key_creation(
             burst: compute_burst(max_rate),
             policy: create_key_policy(spec),
         };
-        let event = AdminEvent::CreateKey(new_key);
+        let import_start = find_import_start(entry.get_state(), spec);
+        let (event, description) = match import_start.expect("the request was checked") {
+            None => {
+                (AdminEvent::CreateKey(new_key), format!("create key {} ({details})", spec.name))
+            }
+            Some(first_leaf) => (
+                AdminEvent::ImportKey { key: new_key, first_leaf },
+                format!("import key {} ({details}, first leaf {first_leaf})", spec.name),
+            ),
+        };
         refusals.record_new_rights(entry.get_state(), &event);
         let key_index = KeyIndex(entry.get_state().keys.len() as u32);
         let sectors = create_sectors(entry.get_state(), spec).expect("the request was checked");
@@ -346,9 +369,14 @@ fn find_user_team(state: &LedgerState, name: &str) -> Result<TeamId, Refusal> {
     }
 }
 
-/// Returns `None` before cluster version 5. The upgrade then gives the key its sectors.
+/// Returns `None` for an imported key, whose sectors are fixed, and before cluster version 5. The
+/// upgrade then gives the key its sectors.
 fn create_sectors(state: &LedgerState, spec: &KeySpec) -> Result<Option<Sectors>, Refusal> {
     let result = match (state.header.has_version_5(), spec.recovery_leaves) {
+        (_, None) if spec.import.is_some() => Ok(None),
+        (_, Some(_)) if spec.import.is_some() => {
+            Err("the recovery_leaves of an imported key are fixed".into())
+        }
         (true, count) => Sectors::for_new_key(spec.params, state.get_generation(), count).map(Some),
         (false, Some(_)) => {
             Err("recovery_leaves needs cluster version 5; finish the upgrade".into())

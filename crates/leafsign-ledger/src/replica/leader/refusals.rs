@@ -67,7 +67,7 @@ impl RecentRefusals {
     pub fn record_new_rights(&mut self, state: &LedgerState, event: &AdminEvent) {
         let index = state.header.clock.index;
         match event {
-            AdminEvent::CreateKey(key) => {
+            AdminEvent::CreateKey(key) | AdminEvent::ImportKey { key, .. } => {
                 self.record_refusal(Right(ADMIN_TEAM_ID, Some(&key.name)), index)
             }
             AdminEvent::UpdateTeam { team_id, change } => {

@@ -241,5 +241,6 @@ fn create_log() -> Vec<Entry> {
     let start = fixture.create_epoch_start(EpochCause::Restored(restore), vec![896]);
     let epoch = leafsign_protocol::Epoch::from_generation(1, fixture.wall_time_ms);
     fixture.start_epoch(EpochStart { epoch, ..start });
+    fixture.apply_valid(super::key_import::create_import("imported", "h10w8", 900));
     fixture.entries
 }

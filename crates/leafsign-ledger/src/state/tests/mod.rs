@@ -3,6 +3,7 @@ mod checks;
 pub mod fixture;
 mod golden_log;
 mod history;
+mod key_import;
 mod lost_records;
 mod misplaced_blobs;
 mod recording;

@@ -28,6 +28,8 @@ impl Checker {
         if let Request::Admin(AdminRequest::CreateKey(spec)) = &call.request {
             self.recovery_leaves
                 .extend(spec.recovery_leaves.map(|count| (spec.name.clone(), count)));
+            self.first_unused_leaves
+                .extend(spec.import.iter().map(|it| (it.public_key.clone(), it.first_leaf)));
         }
     }
 
@@ -290,6 +292,7 @@ impl Checker {
             remaining,
             skipped_by_restore,
             skipped_by_faulty_tree,
+            skipped_by_import,
             ..
         } = *status;
         let kept = used
@@ -308,7 +311,7 @@ impl Checker {
             && (has_cold_start || skipped_by_restore == 0)
             && (self.causes.has_faulty_builder || skipped_by_faulty_tree == 0 || has_lost_tree())
             && (self.causes.has_altered_state
-                || skipped == skipped_by_restore + skipped_by_faulty_tree);
+                || skipped == skipped_by_restore + skipped_by_faulty_tree + skipped_by_import);
         ensure(is_correct, Property::Accounting, || {
             format!("clients hold {used_count} leaves, but the status is {status:?}")
         })?;

@@ -38,18 +38,24 @@ impl Checker {
         for decision in self.history.get_entry(mark).decisions.clone() {
             match decision {
                 Decision::Change(change) => {
-                    let AdminEvent::CreateKey(key) = change.event else { continue };
+                    let (key, first_generation) = match change.event {
+                        AdminEvent::CreateKey(key) => (key, generation),
+                        AdminEvent::ImportKey { key, .. } => (key, 0),
+                        _ => continue,
+                    };
                     let tree_len = key.params.lower().map_or(1, |params| params.leaf_count());
                     let record = KeyRecord {
                         name: key.name.to_string(),
                         params: key.params,
                         sectors: Sectors::for_new_key(
                             key.params,
-                            generation,
+                            first_generation,
                             self.recovery_leaves.get(key.name.as_str()).copied(),
                         )
                         .expect("the ledger accepts only valid recovery_leaves"),
                         is_from_version_4: self.history.get_outline(mark).cluster_version < 5,
+                        imported_end: (self.first_unused_leaves.get(&key.public_key))
+                            .map_or(0, |leaf| leaf.next_multiple_of(tree_len)),
                         max_rate: key.max_rate,
                         tree_len,
                         leases: Vec::new(),
@@ -76,6 +82,13 @@ impl Checker {
                 Decision::StoreCertificate { key_index, tree_index, certificate } => {
                     let (key, digest) =
                         (self.get_key(mark, key_index), MessageDigest::from_message(&certificate));
+                    let is_unused = u64::from(tree_index) * key.tree_len >= key.imported_end;
+                    ensure(is_unused, Property::LeafUniqueness, || {
+                        format!(
+                            "top leaf {tree_index} of key {} signed before its import",
+                            key.name
+                        )
+                    })?;
                     let certificates = key.certificates.entry(tree_index).or_default();
                     certificates.push((mark, digest));
                     let conflicts = certificates.iter().filter(|(_, other)| *other != digest);
@@ -234,6 +247,9 @@ impl Checker {
                 key.name
             )
         })?;
+        ensure(leaves.start >= key.imported_end, Property::LeafUniqueness, || {
+            format!("leaves {leaves:?} of key {} may have signed before its import", key.name)
+        })?;
         let sector = key.get_sector(generation);
         let is_in_sector = sector.start <= leaves.start && leaves.end <= sector.end;
         ensure(is_in_sector || key.is_from_version_4, Property::Reservation, || {
@@ -308,7 +324,8 @@ impl Checker {
             self.count_event("keys_without_sectors");
             return Ok(());
         }
-        let skipped_end = key.skipped_ends.entry(generation).or_insert(sector.start);
+        let skipped_end =
+            key.skipped_ends.entry(generation).or_insert(sector.start.max(key.imported_end));
         let skipped = bound.min(*skipped_end)..bound;
         *skipped_end = bound.max(*skipped_end);
         let lost_count =

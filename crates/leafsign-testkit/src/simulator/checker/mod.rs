@@ -61,6 +61,8 @@ pub struct Checker {
     frozen_key_names: BTreeSet<String>,
     /// By name, the keys that a client has ordered with `recovery_leaves`.
     recovery_leaves: BTreeMap<String, u64>,
+    /// By public key, the first leaf that the former signer of an imported key has not used.
+    first_unused_leaves: BTreeMap<Bytes, u64>,
     /// The archive's length after each entry that ended a task of an applier.
     archive_lens: BTreeMap<Mark, u64>,
     lost_branches: Vec<LostBranch>,
@@ -114,6 +116,8 @@ struct KeyRecord {
     sectors: Sectors,
     /// Whether it was created before the sectors, so that a generation can find it without any.
     is_from_version_4: bool,
+    /// The end of the leaves whose top leaf the former signer of an imported key has used.
+    imported_end: u64,
     max_rate: u64,
     /// Leaves of a lower tree, or 1 for a key with one level.
     tree_len: u64,

@@ -1,7 +1,7 @@
 //! Generations with different numbers share no leaf, whatever the other clusters, stores and clocks do.
 
 mod capacity;
-mod fixture;
+pub mod fixture;
 mod interruptions;
 mod previous_release;
 

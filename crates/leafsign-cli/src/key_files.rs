@@ -1,0 +1,84 @@
+//! Turns the key files of another signer into the request for an import.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use leafsign_formats::{PrivateKey, decode_public_key};
+use leafsign_lms::HssPublicKey;
+use leafsign_protocol::key_import::ImportKeyBody;
+use zeroize::Zeroizing;
+
+use crate::input::{read_file, read_small_file};
+use crate::profiles::ProfileName;
+
+#[derive(clap::Args)]
+pub struct ImportArgs {
+    pub name: String,
+    /// The program that wrote the private key
+    #[arg(long, ignore_case = true)]
+    format: PrivateKeyFormat,
+    /// The latest private key file, with its state; - is standard input
+    #[arg(long, value_name = "FILE")]
+    private_key: PathBuf,
+    /// The public key that the devices have, in any format of `verify`
+    #[arg(long, value_name = "FILE")]
+    public_key: PathBuf,
+    /// Skip more leaves than the file has used. With two levels it is rounded up to a whole lower tree
+    /// [default: the file's first unused leaf]
+    #[arg(long, value_name = "N")]
+    first_leaf: Option<u64>,
+    /// Leaves per second; `key update` changes it [default: capacity / 40000, at least 1]
+    #[arg(long, value_name = "N")]
+    max_rate: Option<u64>,
+    /// The device that verifies; it sets the defaults of `sign` and `key public`
+    #[arg(long, ignore_case = true)]
+    profile: Option<ProfileName>,
+    /// The last leaves, which sign nothing until `key release` [default: as in `key create`]
+    #[arg(long, value_name = "N")]
+    held_leaves: Option<u64>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum PrivateKeyFormat {
+    /// Cisco's hash-sigs
+    HashSigs,
+    Pyhsslms,
+}
+
+impl ImportArgs {
+    /// Reads both files, and checks everything that needs no tree.
+    pub fn create_body(&self) -> anyhow::Result<ImportKeyBody> {
+        let PrivateKey { params, top_secret, first_unused_leaf } = (self.read_private_key())
+            .with_context(|| format!("private key {}", self.private_key.display()))?;
+        let public_key = read_file("public key", &self.public_key, decode_public_key)?;
+        let first_leaf = self.first_leaf.unwrap_or(first_unused_leaf);
+        ensure!(
+            first_leaf >= first_unused_leaf,
+            "--first-leaf {first_leaf} is too low: the private key's first unused leaf is {first_unused_leaf}"
+        );
+        let top_key = HssPublicKey::parse(&public_key)?.top();
+        ensure!(
+            (top_key.identifier(), top_key.params()) == (top_secret.identifier(), params.top()),
+            "the public key does not match the private key: their identifiers or parameters differ"
+        );
+        let body = ImportKeyBody {
+            params: params.to_string(),
+            seed: hex::encode(&top_secret.seed()[..params.hash().output_len()]).into(),
+            public_key: hex::encode(&public_key),
+            first_leaf,
+            max_rate: self.max_rate,
+            profile: self.profile.map(Into::into),
+            held_leaves: self.held_leaves,
+        };
+        body.to_spec(&self.name)?;
+        Ok(body)
+    }
+
+    fn read_private_key(&self) -> anyhow::Result<PrivateKey> {
+        let bytes = Zeroizing::new(read_small_file(&self.private_key)?);
+        Ok(match self.format {
+            PrivateKeyFormat::HashSigs => PrivateKey::from_hash_sigs(&bytes)?,
+            PrivateKeyFormat::Pyhsslms => PrivateKey::from_pyhsslms(&bytes)?,
+        })
+    }
+}
