@@ -27,3 +27,19 @@ Rejected: **copying the whole prefix again, and comparing the digest.** It needs
 The run splits both copies wherever a record of each ends. For each part it takes the copy with fewer bytes of unknown requests, and then with fewer lost bytes.
 
 Rejected: **taking the ledger's bytes whenever they differ.** A replica that has just lost its index would make the backup forget what it knew. Each replica also hashes a request with its own key, so each change of the source would rewrite a piece.
+
+## An accepted loss was still an outage
+
+After the loss of a record on every replica, each `cluster backup` exited with 1, and each search that could match got 503, for good.
+An acceptance changed only the lookups, and a record whose index had survived could not be accepted at all.
+
+`cluster accept-lost-records` now takes any placeholder. Those with unknown requests come first and separately, since only they stop keys, and the others cost the 503 that protects a retry.
+
+A search page ends at an accepted placeholder that could match, and names it in `gap`. The search itself is unchanged: the page repeats it up to the offset at which it failed.
+So an index that excludes the lost record still gives a complete answer, and a replica that has the record returns it.
+
+| rejected | reason |
+|---|---|
+| Skip every accepted range | Each search would report each gap, and a repaired record would stay hidden. |
+| A third kind of audit record | Programs written for 0.4.0 fail on an unknown kind. They now ignore the field, so they do not see the gap; their export still fails its hash. |
+| Let a gap's line excuse the chain in `audit verify` | Anyone could replace a record with such a line. |

@@ -348,7 +348,7 @@ pub struct ReplicaStatus {
     /// `None` unless the replica is ready.
     pub audit_head: Option<AuditHead>,
     pub archive_len: u64,
-    /// A damaged record that no peer has supplied yet.
+    /// A damaged record that no peer has supplied yet, and whose loss is not accepted.
     pub damaged_archive_offset: Option<u64>,
     /// `None` until it is first measured.
     pub disk_space: Option<DiskSpace>,
@@ -389,6 +389,13 @@ pub struct ReplicaStatus {
     /// `None` from wire version 5, and from a replica without data.
     #[serde(default)]
     pub generation: Appended<Option<GenerationStatus>>,
+    /// The first ranges of the archive that no peer has supplied, and that no operator has accepted,
+    /// whether or not their requests are known.
+    #[serde(default)]
+    pub placeholder_ranges: Appended<Vec<std::ops::Range<u64>>>,
+    /// The bytes of records whose loss an operator has accepted.
+    #[serde(default)]
+    pub accepted_loss_len: Appended<u64>,
 }
 
 /// A replica's verification of the archive's records from before cluster version 4.

@@ -27,8 +27,10 @@ const VERSION_1_READ_LEN: u64 = 8 << 20;
 pub struct Verification {
     pub record_count: u64,
     pub binding_count: u64,
-    /// Each replaces records that the ledger had lost.
+    /// Each replaces records that the ledger had lost, and whose loss no operator had accepted.
     pub placeholder_count: u64,
+    /// The bytes of the other placeholders.
+    pub accepted_loss_len: u64,
     pub key_count: usize,
     /// The keys that could not sign again after a restore of this state without the stores.
     pub sectorless_key_count: usize,
@@ -150,13 +152,14 @@ impl Backup {
             record_count: 0,
             binding_count: 0,
             placeholder_count: 0,
+            accepted_loss_len: 0,
             key_count: keys.len(),
             sectorless_key_count: state.keys.iter().filter(|it| !it.sectors.is_accepted()).count(),
             audit_chain_failure: None,
             has_other_prefix: false,
             is_prefix_accepted: state.prefix_anchor.is_some_and(|anchor| anchor.is_accepted),
         };
-        let mut audit_head = AuditHead::default();
+        let (mut audit_head, mut has_lost_prefix_record) = (AuditHead::default(), false);
         let mut prefix =
             PrefixHasher::new(BlockLayout::new(state.unanchored_archive_len, self.segment_len));
         self.read_records(generation, |records, offset| {
@@ -167,8 +170,12 @@ impl Backup {
                 match &record {
                     Record::Binding(_) => verification.binding_count += 1,
                     Record::Placeholder(_) => {
-                        verification.placeholder_count += 1;
                         let range = offset + range.start as u64..offset + range.end as u64;
+                        match state.accepted_losses.covers_range(&range) {
+                            true => verification.accepted_loss_len += range.end - range.start,
+                            false => verification.placeholder_count += 1,
+                        }
+                        has_lost_prefix_record |= range.start < state.unanchored_archive_len;
                         summaries.extract_if(range, |_, _| true).for_each(drop);
                     }
                     Record::Blob { bytes, .. } => {
@@ -181,9 +188,11 @@ impl Backup {
             Ok(())
         })?;
         verification.audit_chain_failure = state.verify_audit_chain(audit_head).err();
-        verification.has_other_prefix = state
-            .prefix_anchor
-            .is_some_and(|anchor| Some(anchor.digest) != prefix.compute_digest());
+        // One digest covers the whole prefix, so a placeholder in it leaves nothing to compare.
+        verification.has_other_prefix = !has_lost_prefix_record
+            && state
+                .prefix_anchor
+                .is_some_and(|anchor| Some(anchor.digest) != prefix.compute_digest());
         let Some(key_encryption_key) = key_encryption_key else { return Ok(verification) };
         for key in &keys {
             let parts = key.summary_offsets.iter().map(|offset| summaries.get(offset).cloned());

@@ -57,7 +57,7 @@ impl Replica {
             last_backup_time_ms: header.last_backup.map(|(_, wall_time_ms)| wall_time_ms),
             audit_head: None,
             archive_len: self.summary.archive_len,
-            damaged_archive_offset: self.scrub.get_damaged_offset(),
+            damaged_archive_offset: self.scrub.get_damaged_offset(&self.summary.accepted_losses),
             disk_space: self.disk_monitor.get_disk_space(),
             key_builds: self.key_builds.list_statuses(),
             cluster_version: header.cluster_version,
@@ -81,6 +81,15 @@ impl Replica {
             lost_ranges: Appended(
                 self.summary.unknown_ranges.iter().take(MAX_LOST_RANGE_COUNT).cloned().collect(),
             ),
+            placeholder_ranges: Appended(
+                self.summary
+                    .placeholder_ranges
+                    .iter()
+                    .take(MAX_LOST_RANGE_COUNT)
+                    .cloned()
+                    .collect(),
+            ),
+            accepted_loss_len: Appended(self.summary.accepted_losses.count_bytes()),
             unretired_stores: Appended(unretired_stores),
             generation: Appended(self.describe_generation()),
             archive_verification: Appended(self.describe_prefix_verification()),

@@ -56,6 +56,10 @@ impl AcceptedLosses {
         self.0.iter().any(|accepted| accepted.start <= range.start && range.end <= accepted.end)
     }
 
+    pub fn count_bytes(&self) -> u64 {
+        self.0.iter().map(|range| range.end - range.start).sum()
+    }
+
     fn insert_ranges(&mut self, mut ranges: Vec<Range<u64>>) {
         ranges.extend(self.0.iter().cloned());
         ranges.sort_unstable_by_key(|range| range.start);

@@ -159,12 +159,24 @@ impl Applier {
     }
 
     pub fn get_summary(&self) -> AppliedSummary {
-        let mut unknown_ranges = self.archive.list_unknown_ranges();
-        unknown_ranges.retain(|range| {
-            range.start < self.archive_len && !self.state.accepted_losses.covers_range(range)
-        });
+        let accepted_losses = self.state.accepted_losses.clone();
+        let is_unaccepted = |range: &Range<u64>| {
+            range.start < self.archive_len && !accepted_losses.covers_range(range)
+        };
+        let lost_ranges = self.archive.create_reader().get_lost_ranges();
         AppliedSummary {
-            unknown_ranges,
+            unknown_ranges: self
+                .archive
+                .list_unknown_ranges()
+                .into_iter()
+                .filter(is_unaccepted)
+                .collect(),
+            placeholder_ranges: lost_ranges
+                .iter()
+                .filter(|it| is_unaccepted(it))
+                .cloned()
+                .collect(),
+            accepted_losses,
             generation: self.generation,
             mark: self.state.history.get_mark(),
             header: self.state.header,

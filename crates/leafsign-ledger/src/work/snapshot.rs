@@ -28,6 +28,9 @@ pub struct AppliedSummary {
     pub unsaved_bytes: u64,
     /// The records that are lost with their index, and whose loss no operator has accepted.
     pub unknown_ranges: Vec<std::ops::Range<u64>>,
+    /// All records that placeholders replace, unless an operator has accepted their loss.
+    pub placeholder_ranges: Vec<std::ops::Range<u64>>,
+    pub accepted_losses: crate::state::AcceptedLosses,
     pub key_count: usize,
     pub members: Arc<Members>,
     pub sessions: Arc<Sessions>,

@@ -8,7 +8,7 @@
 //! | `prefix`, `block_hashes`, `block_copies`, `record_proofs` | the hashed blocks of the records that have no anchors |
 //! | `index` | the indexes on disk, and the request lookup |
 //! | `reader`, `search`, `scrub` | reads beside the appends |
-//! | `placeholders`, `placeholder_repair` | what stands in for records that no peer supplies |
+//! | `placeholders`, `placeholder_repair`, `lost_ranges` | what stands in for records that no peer supplies |
 
 mod block_copies;
 mod block_hashes;
@@ -16,6 +16,7 @@ mod checksums;
 mod frame;
 mod index;
 mod index_check;
+mod lost_ranges;
 mod migration;
 mod placeholder_repair;
 mod placeholders;

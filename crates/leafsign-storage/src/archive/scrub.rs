@@ -37,6 +37,7 @@ impl ArchiveReader {
     /// Verifies about `max_len` bytes at `cursor`, and advances it. Damage does not fail this call:
     /// [`Self::list_damage`] reports a record, and an index file is rebuilt.
     pub fn scrub(&self, cursor: &mut ScrubCursor, max_len: usize) -> Result<()> {
+        self.update_lost_ranges()?;
         let result = match cursor.run_position {
             None => self.scrub_records(cursor, max_len),
             Some((chunks, position)) => self.scrub_run(cursor, chunks, position, max_len),

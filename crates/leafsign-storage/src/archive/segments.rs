@@ -9,10 +9,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
+use rangemap::RangeSet;
 
 use super::block_copies::BlockCopies;
 use super::block_hashes::{self, InstalledHashes};
 use super::frame::{Frame, FrameError, HEADER_LEN, get_frame_len};
+use super::lost_ranges::LostRanges;
 use super::record::{
     Record, describe_damage, has_placeholder, parse_records_at, verify_received_records,
 };
@@ -58,6 +60,7 @@ pub struct Segments {
     overlays: RwLock<BTreeMap<u64, Vec<u8>>>,
     installed_hashes: RwLock<Option<InstalledHashes>>,
     pub damaged_copies: Mutex<BlockCopies>,
+    pub lost_ranges: Mutex<LostRanges>,
 }
 
 #[derive(Default)]
@@ -84,6 +87,7 @@ impl Segments {
             overlays: RwLock::default(),
             installed_hashes: RwLock::default(),
             damaged_copies: Mutex::default(),
+            lost_ranges: Mutex::default(),
         }
     }
 
@@ -153,6 +157,15 @@ impl Segments {
     pub fn insert_overlay(&self, offset: u64, placeholder: Vec<u8>) {
         self.remove_overlays(offset..offset + placeholder.len() as u64);
         self.overlays.write().insert(offset, placeholder);
+    }
+
+    /// Returns the overlays, and the first byte of each placeholder that a scan has passed recently.
+    pub fn list_placeholder_candidates(&self) -> RangeSet<u64> {
+        let mut ranges = RangeSet::from_iter(
+            self.overlays.read().iter().map(|(start, bytes)| *start..start + bytes.len() as u64),
+        );
+        ranges.extend(self.placeholder_suspects.lock().iter().map(|start| *start..start + 1));
+        ranges
     }
 
     pub fn has_overlay(&self, range: Range<u64>) -> bool {
@@ -304,6 +317,7 @@ impl Segments {
         self.remove_suspects(0..u64::MAX);
         self.remove_overlays(len..u64::MAX);
         self.unrequested.lock().split_off(&len);
+        *self.lost_ranges.lock() = LostRanges::default();
         self.close_files();
         let segment_count = len.div_ceil(self.segment_len);
         if let Some(number) = segment_count.checked_sub(1) {

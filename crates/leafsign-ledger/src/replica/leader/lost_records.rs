@@ -1,4 +1,4 @@
-//! Logs an operator's acceptance of records that are lost together with their index.
+//! Logs an operator's acceptance of records that every replica has lost.
 
 use std::ops::Range;
 
@@ -14,7 +14,10 @@ pub fn decide_acceptance(
     mut ranges: Vec<Range<u64>>,
 ) {
     ranges.retain(|range| !entry.get_state().accepted_losses.covers_range(range));
-    if let Some(range) = ranges.iter().find(|range| !summary.unknown_ranges.contains(range)) {
+    let is_lost = |range| {
+        summary.unknown_ranges.contains(range) || summary.placeholder_ranges.contains(range)
+    };
+    if let Some(range) = ranges.iter().find(|range| !is_lost(range)) {
         let cause = format!(
             "the leader has not lost the archive's bytes {range:?}; see `leafsign cluster status` again"
         );

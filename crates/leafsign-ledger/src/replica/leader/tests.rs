@@ -43,6 +43,8 @@ impl Harness {
     fn from_fixture(applied: Fixture, policy: Policy) -> Self {
         let state = &applied.state;
         let summary = AppliedSummary {
+            placeholder_ranges: Vec::new(),
+            accepted_losses: Default::default(),
             unknown_ranges: Vec::new(),
             call_time_ms: 0,
             generation: 0,

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use leafsign_protocol::operator::{OperatorReply, OperatorReplyFrame};
 use leafsign_protocol::{Slot, TreeId};
 
+use crate::state::AcceptedLosses;
 use crate::storage::ScrubCursor;
 use crate::timing::{SCRUB_INTERVAL, SCRUB_PERIOD, STEP_TIMEOUT};
 
@@ -84,9 +85,10 @@ impl Scrub {
         }
     }
 
-    /// Returns the lowest offset of a damaged record.
-    pub fn get_damaged_offset(&self) -> Option<u64> {
-        self.request_counts.keys().next().copied()
+    /// Returns the lowest offset of a damaged record whose loss is not accepted.
+    pub fn get_damaged_offset(&self, accepted_losses: &AcceptedLosses) -> Option<u64> {
+        let mut offsets = self.request_counts.keys().copied();
+        offsets.find(|offset| !accepted_losses.covers_range(&(*offset..offset + 1)))
     }
 
     /// Returns a lost record that has no placeholder after two steps. Between them, the replica

@@ -22,6 +22,7 @@ use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
 
 use super::backup_location::BackupLocation;
+use super::lost_records::count_bytes;
 use crate::GlobalOptions;
 use crate::operator::{Operator, OperatorOptions, expect_reply};
 use crate::output::print_result;
@@ -45,6 +46,16 @@ pub(super) fn describe_recovery_generation(mark: Mark) -> String {
     match mark.epoch().get_generation() {
         0 => String::new(),
         generation => format!(", in recovery generation {generation}"),
+    }
+}
+
+/// Returns a clause for a generation that lacks records whose loss is accepted, and otherwise nothing.
+pub(super) fn describe_accepted_loss(byte_count: u64) -> String {
+    match byte_count {
+        0 => String::new(),
+        _ => {
+            format!("; it lacks {byte_count} bytes of records whose loss an operator has accepted")
+        }
     }
 }
 
@@ -243,11 +254,14 @@ impl BackupJob<'_> {
 
         source.record_backup(&checkpoint).await;
         let lost_ranges = self.access_backup(|backup| Ok(backup.list_placeholder_ranges()))?;
+        let (accepted_ranges, lost_ranges): (Vec<_>, Vec<_>) =
+            lost_ranges.into_iter().partition(|range| facts.accepted_losses.covers_range(range));
         if let Some(first) = lost_ranges.first() {
-            let lost_len: u64 = lost_ranges.iter().map(|range| range.end - range.start).sum();
             let error = anyhow!(
-                "generation {number} is saved and can be restored, but lacks {lost_len} bytes of \
-                 records that are damaged on every running replica, the first at archive offset {}",
+                "generation {number} is saved and can be restored, but lacks {} bytes of records \
+                 that are damaged on every running replica, the first at archive offset {}; see \
+                 `leafsign cluster status`",
+                count_bytes(&lost_ranges),
                 first.start
             );
             if !self.args.continuous {
@@ -255,6 +269,7 @@ impl BackupJob<'_> {
             }
             eprintln!("warning: {error}");
         }
+        let accepted_loss_len = count_bytes(&accepted_ranges);
         let copied_len = checkpoint.archive_len - start_offset;
         let document = serde_json::json!({
             "wall_time_ms": checkpoint.wall_time_ms,
@@ -264,11 +279,13 @@ impl BackupJob<'_> {
             "generation": number,
             "recovery_generation": checkpoint.mark.epoch().get_generation(),
             "repaired_count": damage.pieces.len(),
+            "accepted_loss_len": accepted_loss_len,
         });
         let (time, slot) = (format_time(checkpoint.wall_time_ms), source.slot);
         let text = format!(
-            "backed up to {time}: {copied_len} new bytes from {slot}{}",
-            describe_recovery_generation(checkpoint.mark)
+            "backed up to {time}: {copied_len} new bytes from {slot}{}{}",
+            describe_recovery_generation(checkpoint.mark),
+            describe_accepted_loss(accepted_loss_len)
         );
         print_result(self.options, &document, |_| text).map(drop).map_err(BackupError::Fatal)
     }

@@ -1,4 +1,4 @@
-//! `leafsign cluster accept-lost-records`: lets keys sign again after the loss of records and their index.
+//! `leafsign cluster accept-lost-records`: ends the refusals that follow the loss of records on every replica.
 
 use std::ops::Range;
 
@@ -28,8 +28,13 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     let statuses = Vec::from_iter(operator.get_statuses().await.into_iter().flatten());
     let leader = find_leader(statuses.iter())
         .context("the leader does not answer; see `leafsign cluster status`")?;
-    let (ranges, byte_count) = (&leader.lost_ranges.0, count_bytes(&leader.lost_ranges.0));
-    ensure!(byte_count > 0, "no record is lost with its index, or that loss is already accepted");
+    // The records that stop keys come first, and need an acceptance of their own.
+    let ranges = match &leader.lost_ranges.0 {
+        ranges if ranges.is_empty() => &leader.placeholder_ranges.0,
+        ranges => ranges,
+    };
+    let byte_count = count_bytes(ranges);
+    ensure!(byte_count > 0, "no record is lost on every replica, or that loss is already accepted");
     ensure!(
         byte_count == args.byte_count,
         "{byte_count} bytes are lost, but --byte-count is {}; see `leafsign cluster status`",
@@ -63,10 +68,25 @@ pub fn describe_lost_records(statuses: &[&ReplicaStatus]) -> Option<String> {
     ))
 }
 
+/// Returns the warning for the leader's lost records whose requests are known.
+pub fn describe_placeholders(statuses: &[&ReplicaStatus]) -> Option<String> {
+    let leader = find_leader(statuses.iter().copied())?;
+    let ranges = &leader.placeholder_ranges.0;
+    let (offset, byte_count) = (ranges.first()?.start, count_bytes(ranges));
+    (leader.lost_ranges.0.is_empty() && leader.cluster_version >= 5).then(|| {
+        format!(
+            "{byte_count} bytes of records, from archive offset {offset}, are lost on every running replica, so \
+             their retries, backups and some audit searches fail. Start or reconnect any missing replica, or copy \
+             the segment from a backup (docs/storage.md). If neither helps, run `leafsign cluster \
+             accept-lost-records --operator-config operator.toml --byte-count {byte_count}`."
+        )
+    })
+}
+
 fn find_leader<'a>(statuses: impl Iterator<Item = &'a ReplicaStatus>) -> Option<&'a ReplicaStatus> {
     statuses.filter(|status| status.leader == Some(status.id.slot)).max_by_key(|it| it.last_log)
 }
 
-fn count_bytes(ranges: &[Range<u64>]) -> u64 {
+pub(super) fn count_bytes(ranges: &[Range<u64>]) -> u64 {
     ranges.iter().map(|range| range.end - range.start).sum()
 }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, bail, ensure};
 use leafsign_ledger::backup::Verification;
 
+use super::backup::describe_accepted_loss;
 use super::backup_location::{SourceOptions, suggest_generation};
 use crate::GlobalOptions;
 use crate::node::read_key_encryption_key;
@@ -29,6 +30,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         record_count,
         binding_count,
         placeholder_count,
+        accepted_loss_len,
         key_count,
         sectorless_key_count,
         audit_chain_failure,
@@ -53,7 +55,8 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     let is_chain_verified = audit_chain_failure.is_none();
     let prefix_failure = has_other_prefix
         .then(|| "its records from before release 0.4.0 differ from the ledger's".into());
-    if let Some(cause) = audit_chain_failure.filter(|_| !is_prefix_accepted).or(prefix_failure) {
+    let lacks_records = is_prefix_accepted || accepted_loss_len > 0;
+    if let Some(cause) = audit_chain_failure.filter(|_| !lacks_records).or(prefix_failure) {
         bail!(
             "generation {number} of {location} can be restored, but records in it were overwritten: \
              {cause}. Run `leafsign cluster backup` once the ledger has verified its archive: the new \
@@ -77,6 +80,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         "binding_count": binding_count,
         "key_count": key_count,
         "audit_chain_verified": is_chain_verified,
+        "accepted_loss_len": accepted_loss_len,
         "keys_verified": key.is_some(),
         "generations": Vec::from_iter(generations.iter().map(|(generation, is_complete)| {
             serde_json::json!({
@@ -100,7 +104,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         let chain = match is_chain_verified {
             true => "the audit log's hash chain matches the state",
             false => {
-                "the audit log lacks records, as `leafsign cluster accept-archive` has accepted"
+                "the audit log lacks records, as an operator has accepted, so its hash chain is NOT checked"
             }
         };
         let keys = match key {
@@ -113,10 +117,11 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         };
         format!(
             "{}\ngeneration {number} is intact: {record_count} records, {binding_count} of them \
-             bindings\n{chain}\n{keys}\n\
+             bindings{}\n{chain}\n{keys}\n\
              the ledger was in recovery generation {recovery_generation}{sectors}",
             format_table_with_header(["GENERATION", "TIME", "ARCHIVE BYTES", "OBJECTS"], rows)
-                .trim_end()
+                .trim_end(),
+            describe_accepted_loss(accepted_loss_len)
         )
     })?;
     Ok(())

@@ -273,6 +273,8 @@ pub(super) mod tests {
             unindexed_archive_offset: Default::default(),
             archive_verification: Default::default(),
             lost_ranges: Default::default(),
+            placeholder_ranges: Default::default(),
+            accepted_loss_len: Default::default(),
             unretired_stores: Default::default(),
             generation: Default::default(),
         };
