@@ -63,7 +63,7 @@ pub enum Event {
 /// One call of the client, with all its attempts. A later retry is another `Request`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
-    /// Gives the request ID and the message; see [`format_request_id`] and [`derive_message`].
+    /// Gives the request's name and the message; see [`format_request_id`] and [`derive_message`].
     pub sequence: u64,
     pub team: u32,
     pub key: u32,
@@ -115,6 +115,7 @@ pub struct StatusSample {
     pub remaining: u64,
 }
 
+/// Returns the name of a request, which is its ID unless the signer derives that from the message.
 pub fn format_request_id(id_prefix: &str, sequence: u64) -> String {
     format!("{id_prefix}-{sequence}")
 }

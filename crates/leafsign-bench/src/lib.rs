@@ -6,6 +6,7 @@
 
 pub mod check;
 pub mod history;
+pub mod issuer;
 pub mod load;
 pub mod report;
 pub mod signature;

@@ -139,7 +139,9 @@ impl Client {
         self.send_batch(key, requests, &[]).await
     }
 
-    async fn send_batch(
+    /// Like [`sign_batch_unverified`](Self::sign_batch_unverified), and adds `annotations[index]` to
+    /// the audit record of `requests[index]`.
+    pub async fn send_batch(
         &self,
         key: &str,
         requests: &[BatchRequest],

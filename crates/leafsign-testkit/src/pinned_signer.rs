@@ -1,4 +1,4 @@
-//! A cluster whose one signer has cores of its own. It pins with `taskset`.
+//! A cluster whose signers have cores of their own. It pins with `taskset`.
 
 use std::process::Command;
 
@@ -6,15 +6,33 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 
 use crate::cluster::{Cluster, ClusterBuilder, expect_success};
 
-/// Also keeps this process and the replicas off `cores`. `signer_toml` has further settings.
+/// Starts one signer on `cores`.
 pub fn start_cluster(binary: &str, cores: &[usize], signer_toml: &str) -> Cluster {
+    start_signers(binary, cores, 1, signer_toml)
+}
+
+/// Divides `cores` among the signers, and keeps this process and the replicas off them.
+/// `signer_toml` has further settings.
+pub fn start_signers(
+    binary: &str,
+    cores: &[usize],
+    signer_count: usize,
+    signer_toml: &str,
+) -> Cluster {
+    assert!(
+        cores.len().is_multiple_of(signer_count),
+        "{signer_count} signers cannot share the cores {cores:?} evenly"
+    );
+    let thread_count = cores.len() / signer_count;
     let allowed_cores = sched_getaffinity(None).unwrap();
     let is_other = |core: &usize| allowed_cores.is_set(*core) && !cores.contains(core);
     pin_process(std::process::id(), &(0..CpuSet::MAX_CPU).filter(is_other).collect::<Vec<_>>());
-    let cluster = (ClusterBuilder::new(binary).signer_count(1))
-        .signer_toml(&format!("threads = {}\n{signer_toml}", cores.len()))
+    let cluster = (ClusterBuilder::new(binary).signer_count(signer_count))
+        .signer_toml(&format!("threads = {thread_count}\n{signer_toml}"))
         .start();
-    pin_process(cluster.get_signer(0).get_pid().unwrap(), cores);
+    for (signer, cores) in cluster.signers.iter().zip(cores.chunks(thread_count)) {
+        pin_process(signer.get_pid().unwrap(), cores);
+    }
     cluster
 }
 

@@ -34,6 +34,7 @@ use crate::history::{HistoryReader, StatusSample, derive_message, format_request
 pub use crate::report::Fault;
 use crate::report::Report;
 use crate::signature::Leaf;
+use crate::traffic::find_request_name;
 pub use crate::violation::{Violation, ViolationKind, ViolationSummary};
 
 /// History bytes per partition, which is about 500,000 requests.
@@ -250,19 +251,24 @@ impl Checker {
 
     /// Returns the request and leaf of `record`, if it binds the message of one of these runs.
     fn match_binding(&self, record: &AuditRecord) -> Option<(RequestKey, u64)> {
-        let AuditRecord::Binding { team, key, request_id, leaf_index, digest, .. } = record else {
+        let AuditRecord::Binding { team, key, request_id, leaf_index, digest, annotations, .. } =
+            record
+        else {
             return None;
         };
         let find_name = |name: &str| self.names.get_index_of(name).map(|index| index as u32);
-        let (id_prefix, sequence) = request_id.rsplit_once('-')?;
+        let name = find_request_name(request_id, annotations);
+        let (id_prefix, sequence) = name.rsplit_once('-')?;
         let request = RequestKey {
             sequence: sequence.parse().ok()?,
             id_prefix: find_name(id_prefix)?,
             team: find_name(team)?,
             key: find_name(key).filter(|key| self.keys.contains_key(key))?,
         };
-        let expected_digest = MessageDigest::from_message(&derive_message(request_id));
-        (*digest == expected_digest.0).then_some((request, *leaf_index))
+        let expected_digest = MessageDigest::from_message(&derive_message(name));
+        let is_expected_id =
+            *request_id == name || *request_id == expected_digest.to_default_request_id();
+        (is_expected_id && *digest == expected_digest.0).then_some((request, *leaf_index))
     }
 }
 

@@ -5,15 +5,19 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
-use http::{HeaderValue, Method};
+use http::{HeaderMap, HeaderValue, Method, header};
 use leafsign_client::{Attempt, BatchRequest, Client, ClientConfig, Error};
+use leafsign_protocol::Attributes;
+use leafsign_protocol::http::ANNOTATIONS_HEADER;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
 use super::arrivals::Call;
+use super::logins::Logins;
 use super::options::{ClientKind, LoadOptions};
 use super::plain::{HttpVersion, PlainClient, PlainRequest};
 use crate::history::{derive_message, format_request_id};
+use crate::traffic::Job;
 use crate::workload::Workload;
 
 /// Under [`ClientKind::Mixed`], one call in this many uses HTTP/1.1.
@@ -26,10 +30,12 @@ pub struct Caller {
     pub runtime: Handle,
     workload: Arc<Workload>,
     options: Arc<LoadOptions>,
-    /// By team.
-    library_clients: Vec<Client>,
+    logins: Arc<Logins>,
+    library_client: Client,
     http1_client: PlainClient,
     http2_client: PlainClient,
+    /// It keeps no connection.
+    one_shot_client: PlainClient,
     _stop: oneshot::Sender<()>,
 }
 
@@ -42,49 +48,59 @@ impl Caller {
         config: &ClientConfig,
         workload: Arc<Workload>,
         options: Arc<LoadOptions>,
+        logins: Arc<Logins>,
     ) -> Result<Arc<Self>> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
         std::thread::Builder::new()
             .name("caller".into())
             .spawn(move || runtime.block_on(stopped))?;
-        let client = Client::new(config.clone())?;
-        let library_clients = workload.teams.iter().map(|team| client.with_token(&team.token));
-        let library_clients = library_clients.collect::<Result<_, _>>()?;
-        if options.get_http_version().is_none() {
+        let library_client = Client::new(config.clone())?;
+        if options.client == ClientKind::Library {
+            let client = library_client.clone();
             handle.spawn(async move { client.probe_endpoints().await }).await?;
         }
-        let keeps_connections = !options.is_connection_per_request;
+        let create_client = |version, keeps_connections| {
+            PlainClient::new(config, version, keeps_connections, options.max_attempt_count)
+        };
+        let one_shot_version = match options.client {
+            ClientKind::Http1 => HttpVersion::Http1,
+            _ => HttpVersion::Http2,
+        };
         Ok(Arc::new(Self {
             runtime: handle,
+            library_client,
+            http1_client: create_client(HttpVersion::Http1, true)?,
+            http2_client: create_client(HttpVersion::Http2, true)?,
+            one_shot_client: create_client(one_shot_version, false)?,
             workload,
             options,
-            library_clients,
-            http1_client: PlainClient::new(config, HttpVersion::Http1, keeps_connections)?,
-            http2_client: PlainClient::new(config, HttpVersion::Http2, keeps_connections)?,
+            logins,
             _stop: stop,
         }))
     }
 
     /// Must run on [`Self::runtime`].
     pub async fn make_call(&self, call: Call) -> CallResult {
+        let job = self.logins.assign_files(&self.library_client, call.team, self.options.batch_len);
         let is_mixed = self.options.client == ClientKind::Mixed;
-        let client = match self.options.get_http_version() {
+        let client = match self.options.client {
+            _ if self.options.has_new_connection(call.first_sequence) => &self.one_shot_client,
             // Boxed, so that the future of a plain call stays small.
-            None => return Box::pin(self.call_with_library(call)).await,
-            Some(HttpVersion::Http1) => &self.http1_client,
+            ClientKind::Library => return Box::pin(self.call_with_library(call, &job)).await,
+            ClientKind::Http1 => &self.http1_client,
             _ if is_mixed && call.first_sequence.is_multiple_of(HTTP1_INTERVAL) => {
                 &self.http1_client
             }
-            Some(HttpVersion::Http2) => &self.http2_client,
+            _ => &self.http2_client,
         };
-        let request = match self.create_plain_request(call, Method::POST, "/sign") {
+        let request = match self.create_plain_request(call, &job, Method::POST, "/sign") {
             Ok(request) => request,
             Err(error) => return (vec![Err(error.to_string())], Vec::new()),
         };
         let (mut result, attempts) = client.send_request(&request).await;
         if is_mixed && call.first_sequence.is_multiple_of(STATUS_INTERVAL) && result.is_ok() {
-            let request = self.create_plain_request(call, Method::GET, "");
+            let request = self.create_plain_request(call, &job, Method::GET, "");
             let request = request.expect("the request to sign has the same parts");
             if let (Err(cause), _) = Box::pin(client.send_request(&request)).await {
                 result = Err(format!("reading the key's status: {cause}"));
@@ -96,45 +112,64 @@ impl Caller {
     fn create_plain_request(
         &self,
         call: Call,
+        job: &Job<String>,
         method: Method,
         suffix: &str,
     ) -> Result<PlainRequest> {
         let key = &self.workload.keys[call.key as usize].name;
-        let token = &self.workload.teams[call.team as usize].token;
         let mut request = PlainRequest {
             method,
             path: format!("/v1/keys/{key}{suffix}").try_into()?,
-            authorization: format!("Bearer {token}").try_into()?,
-            request_id: None,
+            headers: HeaderMap::new(),
             body: Bytes::new(),
             avoided_endpoint: call.earlier_endpoint,
         };
+        request.headers.insert(header::AUTHORIZATION, format!("Bearer {}", job.token).try_into()?);
         if request.method == Method::POST {
-            let request_id = format_request_id(&self.options.id_prefix, call.first_sequence);
-            request.body = derive_message(&request_id);
-            request.request_id = Some(HeaderValue::try_from(request_id)?);
+            let (BatchRequest { request_id, message }, annotations) =
+                self.create_request(call.first_sequence, job);
+            request.body = message;
+            if let Some(request_id) = request_id {
+                request.headers.insert("idempotency-key", HeaderValue::try_from(request_id)?);
+            }
+            if !annotations.is_empty() {
+                let value = serde_json::to_string(&annotations)?.try_into()?;
+                request.headers.insert(ANNOTATIONS_HEADER, value);
+            }
         }
         Ok(request)
     }
 
-    async fn call_with_library(&self, call: Call) -> CallResult {
-        let client = &self.library_clients[call.team as usize];
-        let avoiding_client =
-            call.earlier_endpoint.map(|index| client.with_avoided_endpoint(index));
-        let client = avoiding_client.as_ref().unwrap_or(client);
-        let key = &self.workload.keys[call.key as usize].name;
-        let create_request = |sequence| {
-            let request_id = format_request_id(&self.options.id_prefix, sequence);
-            BatchRequest { message: derive_message(&request_id), request_id: Some(request_id) }
+    fn create_request(&self, sequence: u64, job: &Job<String>) -> (BatchRequest, Attributes) {
+        let style = self.options.traffic.request_style;
+        let name = format_request_id(&self.options.id_prefix, sequence);
+        let request_id = style.choose_request_id(&name).map(String::from);
+        let request = BatchRequest { request_id, message: derive_message(&name) };
+        (request, style.create_annotations(&name, &job.commit))
+    }
+
+    async fn call_with_library(&self, call: Call, job: &Job<String>) -> CallResult {
+        let mut client = match self.library_client.with_token(&job.token) {
+            Ok(client) => client,
+            Err(error) => {
+                return (vec![Err(error.to_string()); self.options.batch_len], Vec::new());
+            }
         };
+        if let Some(index) = call.earlier_endpoint {
+            client = client.with_avoided_endpoint(index);
+        }
+        let key = &self.workload.keys[call.key as usize].name;
         if self.options.batch_len == 1 {
-            let BatchRequest { request_id, message } = create_request(call.first_sequence);
+            let (BatchRequest { request_id, message }, annotations) =
+                self.create_request(call.first_sequence, job);
+            let client = client.with_annotations(annotations).expect("the annotations are short");
             let reply = client.sign_unverified(key, request_id.as_deref(), message).await;
             return (vec![reply.result.map_err(format_cause)], reply.attempts);
         }
         let sequences = (call.first_sequence..).take(self.options.batch_len);
-        let requests: Vec<_> = sequences.map(create_request).collect();
-        let reply = client.sign_batch_unverified(key, &requests).await;
+        let (requests, annotations): (Vec<_>, Vec<_>) =
+            sequences.map(|sequence| self.create_request(sequence, job)).unzip();
+        let reply = client.send_batch(key, &requests, &annotations).await;
         let results = reply.result.unwrap_or_else(|error| vec![Err(error); requests.len()]);
         let results = results.into_iter().map(|result| Ok(result.map_err(format_cause)?.bytes));
         (results.collect(), reply.attempts)

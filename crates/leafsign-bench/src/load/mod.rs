@@ -5,6 +5,7 @@
 
 mod arrivals;
 mod callers;
+mod logins;
 mod options;
 mod plain;
 mod recorder;
@@ -18,6 +19,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use futures_util::FutureExt;
 use jiff::Timestamp;
 use leafsign_client::{AttemptOutcome, Client, ClientConfig};
 use leafsign_protocol::admin::KeyStatus;
@@ -27,6 +29,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::arrivals::{Arrivals, Call, RetryPool};
 use self::callers::Caller;
+use self::logins::{LoginRules, Logins};
 pub use self::options::{ClientKind, LoadOptions};
 use self::recorder::{Completion, Recorder};
 use crate::history::{Attempt, Header, HistoryWriter, Request, StatusSample, format_request_id};
@@ -61,16 +64,44 @@ pub async fn run_load(
     options: LoadOptions,
     history_path: &Path,
 ) -> Result<()> {
-    check_request_id(&format_request_id(&options.id_prefix, u64::MAX))?;
+    // The longest name must also fit into the annotation `file`.
+    check_request_id(&format!("{}.bin", format_request_id(&options.id_prefix, u64::MAX)))?;
     ensure!(
-        options.batch_len == 1 || options.get_http_version().is_none(),
+        options.batch_len == 1
+            || options.client == ClientKind::Library && options.new_connection_share == 0.0,
         "only the library's client sends batches, on kept connections"
     );
-    let (admin, options) = (Client::new(config.clone())?, Arc::new(options));
+    let admin = Client::new(config.clone())?;
+    if options.traffic.has_static_tokens {
+        return offer_load(config, &admin, workload, options, None, history_path).await;
+    }
+    let rules = Arc::new(LoginRules::new(&workload)?);
+    let create_rules_and_offer_load = async {
+        rules.create_all(&admin).await?;
+        offer_load(config, &admin, workload, options, Some(rules.clone()), history_path).await
+    };
+    let result = create_rules_and_offer_load.await;
+    // The history of a run that ends in an outage is still worth checking.
+    if let Err(error) = rules.delete_all(&admin).await {
+        eprintln!("warning: {error:#}");
+    }
+    result
+}
+
+async fn offer_load(
+    config: ClientConfig,
+    admin: &Client,
+    workload: Arc<Workload>,
+    options: LoadOptions,
+    rules: Option<Arc<LoginRules>>,
+    history_path: &Path,
+) -> Result<()> {
+    let logins = Arc::new(Logins::start(admin, &workload, rules, options.traffic).await?);
+    let options = Arc::new(options);
     let callers = (0..options.count_caller_threads())
-        .map(|_| Caller::start(&config, workload.clone(), options.clone()));
+        .map(|_| Caller::start(&config, workload.clone(), options.clone(), logins.clone()));
     let callers = futures_util::future::try_join_all(callers).await?;
-    let mut readings = read_all_keys(&admin, &workload, &options).await?;
+    let mut readings = read_all_keys(admin, &workload, &options).await?;
 
     let (now, wall_time) = (Instant::now(), Timestamp::now());
     let start_time = options.start_time.unwrap_or(wall_time + SETTLE_TIME + options.warm_up);
@@ -87,13 +118,16 @@ pub async fn run_load(
     let scheduler = tokio::task::spawn_blocking(move || scheduler.schedule_calls(&callers));
     let duration = tokio::select! {
         duration = scheduler => duration?,
-        never = load.sample_status(&admin, &mut readings) => never,
+        never = load.sample_status(admin, &mut readings) => never,
     };
     tokio::time::sleep(SETTLE_TIME).await;
     // The history of a run that ends in an outage is still worth checking.
-    readings.extend(read_all_keys(&admin, &load.workload, &load.options).await.unwrap_or_default());
+    readings.extend(read_all_keys(admin, &load.workload, &load.options).await.unwrap_or_default());
     let samples = readings.iter().map(|reading| reading.to_sample(start)).collect();
     drop(load);
+    if let failure_count @ 1.. = logins.get_failure_count() {
+        eprintln!("warning: {failure_count} logins failed, and their jobs used earlier tokens");
+    }
     tokio::task::spawn_blocking(move || recorder.finish(samples, duration.as_micros() as i64))
         .await?
 }
@@ -119,8 +153,15 @@ impl Load {
         let pending = Arc::new(Semaphore::new(MAX_PENDING_COUNT));
         let mut arrivals = Arrivals::new(&self.workload, &self.options);
         let (origin, end) = (self.start - self.options.warm_up, self.start + self.options.duration);
+        let window = self.options.window.map(|len| Arc::new(Semaphore::new(len)));
+        let runtime = tokio::runtime::Handle::current();
         let duration = loop {
-            let (time, call, is_retry) = arrivals.draw_call();
+            let (mut time, call, is_retry) = arrivals.draw_call();
+            let window_permit = window.clone().map(|window| {
+                let permit = runtime.block_on(window.acquire_owned());
+                time = time.max(origin.elapsed());
+                permit
+            });
             let scheduled_at = (origin + time).min(end);
             if !self.sleep_until(scheduled_at) || scheduled_at == end {
                 break scheduled_at.min(Instant::now()) - self.start;
@@ -136,14 +177,9 @@ impl Load {
             };
             // The calls of one millisecond wake one thread.
             let caller = &callers[time.as_millis() as usize % callers.len()];
-            caller.runtime.spawn(self.clone().make_call(
-                caller.clone(),
-                call,
-                scheduled_at,
-                permit,
-            ));
+            let call = self.clone().make_call(caller.clone(), call, scheduled_at, permit);
+            caller.runtime.spawn(call.map(|()| drop(window_permit)));
         };
-        let runtime = tokio::runtime::Handle::current();
         drop(runtime.block_on(pending.acquire_many(MAX_PENDING_COUNT as u32)));
         duration
     }

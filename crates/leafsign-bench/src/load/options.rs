@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 
-use super::plain::HttpVersion;
-use crate::traffic::{DEFAULT_SKEW, KeyDistribution};
+use crate::traffic::{DEFAULT_SKEW, KeyDistribution, TrafficOptions};
 use crate::workload::Workload;
 
 /// The calls per second that keep a caller's thread about a third busy.
@@ -46,8 +45,15 @@ pub struct LoadOptions {
     /// Above 1, calls use `sign-batch`, which only the library sends.
     pub batch_len: usize,
     pub client: ClientKind,
-    /// Each attempt is a plain client's, on a new connection with a full handshake.
-    pub is_connection_per_request: bool,
+    pub traffic: TrafficOptions,
+    /// Share of the calls whose attempts are a plain client's, each on a new connection with a full
+    /// handshake.
+    pub new_connection_share: f64,
+    /// Of a plain client's call, which also ends at the client file's timeout.
+    pub max_attempt_count: usize,
+    /// Closes the loop, to measure a capacity: a call starts only while fewer than this many are
+    /// outstanding, and its latency counts from then.
+    pub window: Option<usize>,
     /// The history keeps the whole signature of one request ID in this many.
     pub keep_interval: u64,
     pub verifier_count: usize,
@@ -58,7 +64,7 @@ pub struct LoadOptions {
 }
 
 impl LoadOptions {
-    /// Returns the default options, with a random ID prefix and seed.
+    /// Returns options for minimal requests on kept connections, with a random ID prefix and seed.
     pub fn new(rate: f64, duration: Duration) -> Self {
         Self {
             rate,
@@ -73,7 +79,10 @@ impl LoadOptions {
             retry_share: 0.02,
             batch_len: 1,
             client: ClientKind::Library,
-            is_connection_per_request: false,
+            traffic: TrafficOptions::MINIMAL,
+            new_connection_share: 0.0,
+            max_attempt_count: usize::MAX,
+            window: None,
             keep_interval: 1000,
             verifier_count: count_cores(),
             is_probe: false,
@@ -81,13 +90,11 @@ impl LoadOptions {
         }
     }
 
-    /// Returns `None` if the library makes the calls.
-    pub(super) fn get_http_version(&self) -> Option<HttpVersion> {
-        match self.client {
-            ClientKind::Library if !self.is_connection_per_request => None,
-            ClientKind::Http1 => Some(HttpVersion::Http1),
-            _ => Some(HttpVersion::Http2),
-        }
+    /// Spreads the calls with a new connection evenly over the request IDs.
+    pub(super) fn has_new_connection(&self, first_sequence: u64) -> bool {
+        const GOLDEN_RATIO_FRACTION: u64 = 0x9e37_79b9_7f4a_7c15;
+        let fraction = first_sequence.wrapping_mul(GOLDEN_RATIO_FRACTION) >> u32::BITS;
+        (fraction as f64) < self.new_connection_share * (1u64 << u32::BITS) as f64
     }
 
     pub(super) fn create_key_distribution(&self, workload: &Workload) -> KeyDistribution {
@@ -95,11 +102,12 @@ impl LoadOptions {
     }
 
     pub(super) fn count_caller_threads(&self) -> usize {
-        let thread_rate = match self.is_connection_per_request {
-            true => NEW_CONNECTION_RATE_PER_THREAD,
-            false => KEPT_CONNECTION_RATE_PER_THREAD,
-        };
-        ((self.rate / thread_rate).ceil() as usize).clamp(1, count_cores())
+        let new_rate = self.rate * self.new_connection_share;
+        let thread_count = new_rate / NEW_CONNECTION_RATE_PER_THREAD
+            + (self.rate - new_rate)
+                / self.batch_len.isqrt() as f64
+                / KEPT_CONNECTION_RATE_PER_THREAD;
+        (thread_count.ceil() as usize).clamp(1, count_cores())
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use bytes::Bytes;
 use http::uri::{PathAndQuery, Uri};
-use http::{HeaderValue, Method, Request, header};
+use http::{HeaderMap, Method, Request};
 use http_body_util::{BodyExt, Full};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client;
@@ -32,13 +32,13 @@ pub struct PlainClient {
     /// The first `local_count` endpoints are the preferred region's.
     local_count: usize,
     timeout: Duration,
+    max_attempt_count: usize,
 }
 
 pub struct PlainRequest {
     pub method: Method,
     pub path: PathAndQuery,
-    pub authorization: HeaderValue,
-    pub request_id: Option<HeaderValue>,
+    pub headers: HeaderMap,
     pub body: Bytes,
     pub avoided_endpoint: Option<usize>,
 }
@@ -49,6 +49,7 @@ impl PlainClient {
         config: &ClientConfig,
         version: HttpVersion,
         keeps_connections: bool,
+        max_attempt_count: usize,
     ) -> Result<Self> {
         let mut tls_config = create_tls_config(&config.ca_file)?;
         tls_config.resumption = rustls::client::Resumption::disabled();
@@ -69,6 +70,7 @@ impl PlainClient {
             endpoints: endpoints.collect::<Result<_, _>>()?,
             local_count: config.endpoints.iter().take_while(is_local).count().max(1),
             timeout: Duration::from_millis(config.timeout_ms),
+            max_attempt_count,
         })
     }
 
@@ -104,7 +106,7 @@ impl PlainClient {
                 _ => "timed out without a reply".into(),
             };
             let pause = if is_local { Duration::ZERO } else { ROUND_PAUSE };
-            if Instant::now() + pause >= deadline {
+            if Instant::now() + pause >= deadline || attempts.len() == self.max_attempt_count {
                 return (Err(cause), attempts);
             }
             if !pause.is_zero() {
@@ -136,10 +138,7 @@ impl PlainClient {
         uri.path_and_query = Some(request.path.clone());
         let mut outgoing = Request::new(Full::new(request.body.clone()));
         (*outgoing.method_mut(), *outgoing.uri_mut()) = (request.method.clone(), uri.try_into()?);
-        outgoing.headers_mut().insert(header::AUTHORIZATION, request.authorization.clone());
-        if let Some(request_id) = &request.request_id {
-            outgoing.headers_mut().insert("idempotency-key", request_id.clone());
-        }
+        outgoing.headers_mut().clone_from(&request.headers);
         let (head, body) = self.client.request(outgoing).await?.into_parts();
         Ok((head.status.as_u16(), body.collect().await?.to_bytes()))
     }

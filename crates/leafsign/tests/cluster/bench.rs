@@ -43,6 +43,44 @@ fn plain_run_sets_up_its_workload_and_can_be_repeated() {
 }
 
 #[test]
+fn requests_are_those_of_the_cli_in_ci_unless_an_option_differs() {
+    let cluster = start_cluster();
+    let list_bindings = |prefix: &str, options: &str| -> Vec<Value> {
+        let line = format!(
+            "bench --rate 100 --duration 1 --seed 1 --keys 1 --teams 2 --params h10w2/h5w2 \
+             --name-prefix {prefix} --history {prefix} {options}"
+        );
+        run_for_json(&cluster, line.trim());
+        run_for_json(&cluster, &format!("bench check {prefix} --ledger"));
+        let export = cluster.run_command(["audit", "export", "--output", "-"]);
+        let parse_binding = |line| serde_json::from_str::<Value>(line).unwrap()["binding"].take();
+        let is_own =
+            |binding: &Value| binding["key"].as_str().is_some_and(|key| key.starts_with(prefix));
+        let bindings: Vec<_> = export.lines().map(parse_binding).filter(is_own).collect();
+        assert!(bindings.len() > 50, "{export}");
+        bindings
+    };
+    for (prefix, options) in [("single", ""), ("batch", "--batch 2")] {
+        for binding in list_bindings(prefix, options) {
+            let digest = binding["digest"].as_str().unwrap();
+            assert_eq!(binding["request_id"], format!("sha256:{digest}"));
+            assert!(binding["annotations"]["file"].as_str().unwrap().ends_with(".bin"));
+            assert_eq!(
+                binding["annotations"]["commit"].as_str(),
+                binding["claims"]["sha"].as_str()
+            );
+            assert!(binding["claims"]["repository"].is_string(), "{binding}");
+        }
+    }
+    for binding in list_bindings("chosen", "--request-style chosen-id --static-tokens") {
+        let request_id = binding["request_id"].as_str().unwrap();
+        assert_eq!(binding["annotations"]["file"], format!("{request_id}.bin"));
+        assert!(binding["claims"]["sha"].is_null(), "{binding}");
+    }
+    assert!(!cluster.run_command(["login-rule", "list"]).contains("bench-"));
+}
+
+#[test]
 fn warm_up_of_mixed_clients_is_checked_but_not_timed() {
     let cluster = start_cluster();
     let line =

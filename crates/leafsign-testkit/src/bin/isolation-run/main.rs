@@ -2,7 +2,6 @@
 //! other teams flood it.
 
 mod floods;
-mod issuer;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -11,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use leafsign_bench::issuer::Issuer;
 use leafsign_client::{BatchRequest, Client};
 use leafsign_protocol::admin::TeamSpec;
 use leafsign_protocol::http::CreateKeyBody;
@@ -23,7 +23,6 @@ use tokio::runtime::{self, Runtime};
 use tokio::task::JoinSet;
 
 use self::floods::{Caller, Flood};
-use self::issuer::Issuer;
 
 const QUIET_INTERVAL: Duration = Duration::from_millis(5);
 const SETTLING_TIME: Duration = Duration::from_secs(1);
@@ -208,6 +207,14 @@ impl Bench {
         Ok(())
     }
 
+    fn issue_token(&self, repository: &str) -> Result<String> {
+        let now = leafsign_process::SystemClock.get_wall_time_ms() / 1000;
+        self.issuer.sign_claims(&serde_json::json!({
+            "iss": self.issuer.url, "aud": "leafsign", "iat": now, "exp": now + 3000,
+            "sub": format!("repo:{repository}"), "repository": repository, "ref": "main",
+        }))
+    }
+
     /// The flood runs until the result is dropped.
     fn start_flood(
         &self,
@@ -216,9 +223,9 @@ impl Bench {
         answer_count: &Arc<AtomicU64>,
     ) -> Result<JoinSet<()>> {
         let (id_token, calls) =
-            (self.issuer.issue_token("team-0/boot")?, Arc::new(flood.describe_calls()));
+            (self.issue_token("team-0/boot")?, Arc::new(flood.describe_calls()));
         let (signed_part, _) = id_token.rsplit_once('.').context("a JWT has a signature")?;
-        let other_token = self.issuer.issue_token("other")?;
+        let other_token = self.issue_token("other")?;
         let forged_token =
             format!("{signed_part}.{}", other_token.rsplit('.').next().unwrap_or_default());
         let create_caller = |index: usize| {

@@ -12,8 +12,10 @@ use jiff::Timestamp;
 use leafsign_bench::check::{CheckOptions, Checker};
 use leafsign_bench::history::MANIFEST_MARKER;
 use leafsign_bench::load::{ClientKind, LoadOptions, run_load};
+use leafsign_bench::traffic::TrafficOptions;
 use leafsign_bench::workload::Workload;
 use leafsign_protocol::limits::MAX_BATCH_COUNT;
+use leafsign_protocol::login::parse_issuer_url;
 
 use super::setup::WorkloadArgs;
 use crate::output::{StandardOutput, is_standard_output, reserve_standard_output};
@@ -21,6 +23,7 @@ use crate::output_file::check_outputs;
 use crate::time::parse_duration_seconds;
 use crate::{GlobalOptions, UsageError};
 
+const NEW_CONNECTION_SHARE: f64 = 0.1;
 const MAX_DURATION: Duration = Duration::from_secs(7 * 86_400);
 const TOKEN_LIFETIME_MARGIN: Duration = Duration::from_secs(3600);
 
@@ -54,7 +57,7 @@ pub struct Args {
     /// Name under which `bench check` merges this history's latency; the region by default
     #[arg(long, value_name = "NAME")]
     label: Option<String>,
-    /// The start of each request ID; a random part always follows, so no two runs share an ID
+    /// The start of each file name and chosen ID; a random part always follows, so no two runs share a request
     #[arg(long, value_name = "TEXT")]
     id_prefix: Option<String>,
     /// Exponent of the Zipf distributions of keys and teams; 0 is uniform
@@ -75,6 +78,11 @@ pub struct Args {
     /// Open a new connection for each attempt, as curl does; with HTTP/2 unless --client says otherwise
     #[arg(long, conflicts_with = "batch")]
     connection_per_request: bool,
+    /// Share of the calls that do so; 0.1 by default, and 0 with --batch
+    #[arg(long, value_name = "SHARE", conflicts_with_all = ["batch", "connection_per_request"], value_parser = parse_number(0.0..=1.0))]
+    new_connection_share: Option<f64>,
+    #[command(flatten)]
+    traffic: TrafficOptions,
     /// Threads that verify signatures; one per core by default
     #[arg(long, value_name = "COUNT")]
     verifiers: Option<NonZeroUsize>,
@@ -98,10 +106,14 @@ enum ClientArg {
 }
 
 pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
-    let load = args.to_load_options()?;
+    let mut load = args.to_load_options()?;
     args.history.as_deref().inspect(|path| reserve_standard_output(path));
     check_outputs(args.history.as_deref())?;
     let config = super::load_config(options, args.region.as_deref())?;
+    if !load.traffic.has_static_tokens && !config.endpoints.iter().all(|url| is_loopback(url)) {
+        eprintln!("using static tokens, since only signers on loopback can reach the OIDC issuer");
+        load.traffic.has_static_tokens = true;
+    }
     let workload = match &args.workload {
         Some(path) => Workload::load(path)?,
         None => {
@@ -176,12 +188,24 @@ impl Args {
                 ClientArg::Http2 => ClientKind::Http2,
                 ClientArg::Mixed => ClientKind::Mixed,
             },
-            is_connection_per_request: self.connection_per_request,
+            traffic: self.traffic,
+            new_connection_share: match self.new_connection_share {
+                Some(share) => share,
+                None if self.connection_per_request => 1.0,
+                None if self.batch > 1 => 0.0,
+                None => NEW_CONNECTION_SHARE,
+            },
             keep_interval: self.keep_every.get(),
             verifier_count: self.verifiers.map_or(defaults.verifier_count, NonZeroUsize::get),
             ..defaults
         })
     }
+}
+
+/// The load's issuer serves plain HTTP, which a signer accepts only from its own machine.
+fn is_loopback(endpoint: &str) -> bool {
+    parse_issuer_url(&endpoint.trim().replacen("https:", "http:", 1))
+        .is_ok_and(|url| url.scheme() == "http")
 }
 
 fn parse_number(range: RangeInclusive<f64>) -> impl Fn(&str) -> Result<f64, String> + Clone {

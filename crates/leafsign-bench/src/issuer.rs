@@ -8,8 +8,7 @@ use aws_lc_rs::rand::SystemRandom;
 use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED_SIGNING, EcdsaKeyPair, KeyPair};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64_URL;
-use leafsign_process::SystemClock;
-use serde_json::json;
+use serde_json::{Value, json};
 
 pub struct Issuer {
     pub url: String,
@@ -38,13 +37,9 @@ impl Issuer {
         Ok(Self { url, key })
     }
 
-    pub fn issue_token(&self, repository: &str) -> Result<String> {
-        let now = SystemClock.get_wall_time_ms() / 1000;
-        let claims = json!({
-            "iss": self.url, "aud": "leafsign", "iat": now, "exp": now + 3000,
-            "sub": format!("repo:{repository}"), "repository": repository, "ref": "main",
-        });
-        let parts = [json!({ "alg": "ES256", "kid": "key" }), claims];
+    /// Returns an ID token.
+    pub fn sign_claims(&self, claims: &Value) -> Result<String> {
+        let parts = [&json!({ "alg": "ES256", "kid": "key" }), claims];
         let text = parts.map(|part| BASE64_URL.encode(part.to_string())).join(".");
         let signature = self.key.sign(&SystemRandom::new(), text.as_bytes())?;
         Ok(format!("{text}.{}", BASE64_URL.encode(signature)))
