@@ -1,10 +1,10 @@
 //! Turns the key files of another signer into the request for an import.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use leafsign_formats::{PrivateKey, decode_public_key};
-use leafsign_lms::HssPublicKey;
+use leafsign_formats::{PrivateKey, decode_public_key, decode_signature};
+use leafsign_lms::{HssPublicKey, HssSignature};
 use leafsign_protocol::key_import::ImportKeyBody;
 use zeroize::Zeroizing;
 
@@ -23,6 +23,9 @@ pub struct ImportArgs {
     /// The public key that the devices have, in any format of `verify`
     #[arg(long, value_name = "FILE")]
     public_key: PathBuf,
+    /// The former signer's newest signature; the import is refused if it would use that leaf again
+    #[arg(long, value_name = "FILE")]
+    last_signature: Option<PathBuf>,
     /// Skip more leaves than the file has used. With two levels it is rounded up to a whole lower tree
     /// [default: the file's first unused leaf]
     #[arg(long, value_name = "N")]
@@ -71,6 +74,15 @@ impl ImportArgs {
             held_leaves: self.held_leaves,
         };
         body.to_spec(&self.name)?;
+        if let Some(path) = &self.last_signature {
+            let last_leaf = read_leaf_index(path, &public_key)?;
+            ensure!(
+                last_leaf < first_leaf,
+                "the private key file is out of date: it would start at leaf {first_leaf}, but {} has \
+                 used leaf {last_leaf}; find the latest file, or pass a --first-leaf above every used leaf",
+                path.display()
+            );
+        }
         Ok(body)
     }
 
@@ -81,4 +93,12 @@ impl ImportArgs {
             PrivateKeyFormat::Pyhsslms => PrivateKey::from_pyhsslms(&bytes)?,
         })
     }
+}
+
+/// Returns the leaf that the signature in `path` names. Without its message, it cannot be verified.
+fn read_leaf_index(path: &Path, public_key: &[u8]) -> anyhow::Result<u64> {
+    let bytes = read_file("signature", path, decode_signature)?;
+    let signature = HssSignature::parse(&HssPublicKey::parse(public_key)?, &bytes)
+        .with_context(|| format!("signature {}", path.display()))?;
+    Ok(signature.compute_key_leaf_index().expect("two levels have at most 2^50 leaves"))
 }

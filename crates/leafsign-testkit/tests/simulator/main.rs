@@ -10,6 +10,7 @@ mod failover;
 mod generations;
 mod interrupted_moves;
 mod kept_entries;
+mod key_import;
 mod limits;
 mod liveness;
 mod losses_during_moves;

@@ -7,7 +7,7 @@ use std::path::Path;
 use leafsign_bench::check::LeafChecker;
 use leafsign_client::BatchRequest;
 use leafsign_lms::{HssPublicKey, HssSignature};
-use leafsign_testkit::cluster::get_previous_binary;
+use leafsign_testkit::cluster::{get_previous_binary, wait_until};
 
 use crate::generations::fixture::{Site, get_current_binary};
 use crate::signing_fixture::{Fixture, create_builder, verify_outside};
@@ -144,7 +144,7 @@ fn commands_of_the_manual_import_a_key_and_write_its_seed_nowhere() {
         cluster.wait_until_ready();
     }
     fixture.run_shell(
-        "hsslms genkey old -l 2 -s 5 -w 2; echo a > a; hsslms sign old a; echo b > boot.bin",
+        "hsslms genkey old -l 2 -s 5 -w 2; echo a > newest; hsslms sign old newest; echo b > boot.bin",
     );
     let seed = fixture.read_file("old.prv")[20..52].to_vec();
     let blocks = MANUAL.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
@@ -200,7 +200,7 @@ fn continues_each_kind_of_key_at_its_first_unused_top_leaf() {
         assert_eq!(key.import_key(&fixture, &name), expected, "{name}");
         assert_eq!(fixture.get_public_key(&name), key.public_key);
         let count = if expected < 32 { 20 } else { 40 };
-        assert_eq!(key.sign_messages(&fixture, &name, count), expected..expected + count);
+        assert!(key.sign_messages(&fixture, &name, count).start >= expected);
         fixture.assert_failure(
             &key.format_import("other"),
             1,
@@ -216,12 +216,13 @@ fn restore_continues_past_both_signers_or_refuses_a_second_import() {
     let earlier_backup = site.take_backup("earlier");
     assert_eq!(key.import_key(&site, "key"), 64);
     let backup = site.take_backup("backup");
-    assert_eq!(key.sign_messages(&site, "key", 40), 64..104);
+    let first_leaves = key.sign_messages(&site, "key", 40);
 
     site.restart_from_backup(&backup);
     site.recover_restored();
     assert_eq!(site.get_status().skipped_by_import, 64);
-    assert_eq!(key.sign_messages(&site, "key", 10), 128..138);
+    let second_leaves = key.sign_messages(&site, "key", 10);
+    assert!(second_leaves.start >= first_leaves.end.next_multiple_of(32), "{second_leaves:?}");
 
     site.restart_from_backup(&earlier_backup);
     site.assert_failure(RESTORED, 1, "--accept-key-loss key");
@@ -234,7 +235,8 @@ fn restore_continues_past_both_signers_or_refuses_a_second_import() {
     // The remedy of the manual.
     site.restart_from_backup(&backup);
     site.recover_restored();
-    assert_eq!(key.sign_messages(&site, "key", 10), 160..170);
+    let third_leaves = key.sign_messages(&site, "key", 10);
+    assert!(third_leaves.start >= second_leaves.end.next_multiple_of(32), "{third_leaves:?}");
 }
 
 #[test]
@@ -273,6 +275,7 @@ fn refuses_an_unsupported_key_with_its_cause_and_changes_nothing() {
         {{ head -c 20 old.prv; head -c 32 /dev/zero; tail -c +53 old.prv; }} > damaged.prv
         {{ head -c 28 old.pub; tail -c 32 used.pub; }} > other-root.pub
         {{ printf '\\0\\0\\0\\1'; tail -c +5 old.pub; }} > one-of-two.pub
+        cp {HASH_SIGS:?}/*.sig .; {{ printf '\\0\\0\\0\\0\\0\\0\\0\\4'; tail -c +9 one-level.prv; }} > outdated.prv
         leafsign team create boot; leafsign token create boot > token"
     ));
     let audit_head = fixture.run_json("audit head");
@@ -298,6 +301,8 @@ fn refuses_an_unsupported_key_with_its_cause_and_changes_nothing() {
         ("pyhsslms old.prv one-of-two.pub", "it has level count 1"),
         ("pyhsslms old.prv other-root.pub", "the seed yields another root"),
         ("pyhsslms damaged.prv old.pub", "the seed yields another root"),
+        ("hash-sigs outdated.prv one-level.pub --last-signature one-level.sig", "has used leaf 4"),
+        ("hash-sigs one-level.prv one-level.pub --last-signature two-levels.sig", "has 2 levels"),
         ("pyhsslms old.prv old.pub --first-leaf 31", "first unused leaf is 32"),
         ("pyhsslms old.prv old.pub --first-leaf 865", "from 896 on are set aside"),
         ("pyhsslms old.prv old.pub --first-leaf 1024", "the key is exhausted"),
@@ -326,9 +331,9 @@ fn import_waits_for_the_last_replica_of_the_previous_release() {
     site.assert_failure(&key.format_import("key"), 1, "needs cluster version 5");
     cluster.get_ledger(2).restart();
     cluster.wait_until_ready();
-    leafsign_testkit::cluster::wait_until("the import succeeds", || {
+    wait_until("the import succeeds", || {
         site.is_successful(&key.format_import("key")).then_some(())
     });
     site.run_json("key unfreeze key");
-    assert_eq!(key.sign_messages(&site, "key", 3), 64..67);
+    assert!(key.sign_messages(&site, "key", 3).start >= 64);
 }

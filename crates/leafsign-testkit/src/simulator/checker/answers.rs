@@ -300,14 +300,18 @@ impl Checker {
             .filter(|((_, binding), _)| !self.is_lost_in_rollback(*binding, observation.mark));
         let used_count = BTreeSet::from_iter(kept.map(|((leaf, _), _)| leaf)).len() as u64;
         let total_count = BTreeSet::from_iter(used.map(|((leaf, _), _)| leaf)).len() as u64;
-        if (used_count..total_count).contains(&(spent + skipped_by_restore)) {
+        // An import in a later generation also skips the leaves of an earlier import.
+        let imported_end = self.keys[&public_key[..]].imported_end;
+        let covered_count =
+            spent + skipped_by_restore + skipped_by_import.saturating_sub(imported_end);
+        if (used_count..total_count).contains(&covered_count) {
             self.count_event("exemption.UnreportedStoreRollback");
         }
         let has_cold_start = self.history.get_outline(observation.mark).cold_start_count > 0;
         let has_lost_tree =
             || self.causes.has_damaged_segment && self.skips_only_unhashed_trees(observation.mark);
         let is_correct = spent + skipped + leased + remaining == capacity
-            && spent + skipped_by_restore >= used_count
+            && covered_count >= used_count
             && (has_cold_start || skipped_by_restore == 0)
             && (self.causes.has_faulty_builder || skipped_by_faulty_tree == 0 || has_lost_tree())
             && (self.causes.has_altered_state
