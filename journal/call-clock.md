@@ -37,9 +37,11 @@ A caller that uses its own clock, against the manual, gets 503 for 3% of its cal
 A restore follows the whole time since its backup, without the bound of four minutes. Otherwise a clock that was ahead in the backup would restart behind the lost history's, and only the tag would separate the two.
 
 **What remains.** Times without a tag, from version 4 or from a caller's own clock, have only the margin of 30 s, as before.
-If the lost history had a restore of its own, its tag equals the new one with a probability of 1/128. The margin then still covers it, unless that history's clock had also gained more than 30 s.
-That takes a step back of its wall clocks by over a minute, or a backup of version 4 from after such a step. Version 4 had no such gap after clocks that were only behind, so this is an open bug:
-`known_issue_restore_with_a_repeated_tag_expires_the_calls_after_a_step_back`. A tag made of the generation and a count of its epochs would separate consecutive restores; it has not been built.
+
+**The tags are consecutive.** At first the tag came from the epoch's random nonce, so it equalled that of a lost restore with a probability of 1/128. A copy was then accepted if the lost history's clock had also gained more than 30 s.
+Now a cold start sets seven bits of its nonce so that its tag follows that of the highest known epoch, which the stores hold. So 128 consecutive cold starts have different tags, and no format changed.
+A new generation may not know the last epochs of the old one. It skips 36 tags per generation, which separates it from 36 unknown cold starts in the previous generation, and from 4 in any other.
+More tags were rejected, since `/v1/time` already moves in steps of 8 s.
 
 A call without the header took the signer's own clock if no replica had just reported the time. It now gets the ledger's time with its first copy.
 

@@ -21,6 +21,9 @@ const RESTORE_MARGIN_MS: u64 = 30_000;
 /// that time into its calls. Every issued time is 1 modulo this, which no whole second is.
 const ISSUED_MODULUS: u64 = 32;
 const TAG_COUNT: u64 = 128;
+/// A new generation may not know the latest epochs of earlier ones, so it skips this many tags. No
+/// multiple of it, up to the highest generation, is within 3 of a multiple of [`TAG_COUNT`].
+const TAGS_PER_GENERATION: u64 = 36;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct CallClock {
@@ -61,7 +64,17 @@ impl CallClock {
         }
     }
 
-    /// The lost history continued with this state's tag, so the new tag differs from it.
+    /// Changes the nonce of `epoch` so that its tag follows that of `previous`, the highest known epoch.
+    /// Its restore then has another tag than the histories that it may lose.
+    pub fn assign_next_tag(epoch: Epoch, previous: Epoch) -> Epoch {
+        let generation_count = epoch.get_generation().saturating_sub(previous.get_generation());
+        let step = 1 + TAGS_PER_GENERATION * u64::from(generation_count);
+        let tag = ((u64::from(derive_tag(previous)) + step) % TAG_COUNT) as u8;
+        Epoch { nonce: epoch.nonce ^ u32::from(derive_tag(epoch) ^ tag), ..epoch }
+    }
+
+    /// The lost history continued with this state's tag, so the new tag differs from it, even if an
+    /// earlier release has chosen the epochs in between.
     pub fn record_restore(&mut self, epoch: Epoch) {
         let tag = derive_tag(epoch);
         let is_repeated = self.restore_tag == Some(tag);
@@ -108,6 +121,10 @@ fn derive_tag(epoch: Epoch) -> u8 {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
+    use leafsign_protocol::MAX_GENERATION;
+
     use super::*;
 
     const DAY_MS: u64 = 86_400_000;
@@ -145,6 +162,23 @@ mod tests {
             assert!(clock.may_be_lost(START_MS + RESTORE_MARGIN_MS - 1000));
             assert!(!clock.may_be_lost(START_MS + RESTORE_MARGIN_MS));
         }
+    }
+
+    #[test]
+    fn assigns_no_tag_of_the_epochs_that_a_new_generation_may_not_know() {
+        let follow = |previous: Epoch, generation| {
+            let epoch = Epoch::from_generation(generation, previous.get_time_ms() + 12_345);
+            CallClock::assign_next_tag(epoch, previous)
+        };
+        let list_tags = |generation, count| {
+            let first = follow(Epoch { number: START_MS, nonce: 77 }, generation);
+            let epochs = std::iter::successors(Some(first), |it| Some(follow(*it, generation)));
+            BTreeSet::from_iter(epochs.take(count).map(derive_tag))
+        };
+        assert_eq!(list_tags(0, 128).len(), 128);
+        assert!(list_tags(0, 36).is_disjoint(&list_tags(1, 36)));
+        let tags = (0..=MAX_GENERATION).flat_map(|generation| list_tags(generation, 4));
+        assert_eq!(BTreeSet::from_iter(tags).len(), 128);
     }
 
     #[test]

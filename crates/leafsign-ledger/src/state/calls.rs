@@ -66,9 +66,11 @@ impl LedgerState {
         let time_ms = self.get_expiry_time_ms().max(self.operations.clear_removed_minutes());
         let min_time_ms =
             self.get_version_4_min_time_ms().max(if is_migration { time_ms } else { 0 });
-        self.call_clock = CallClock::new(time_ms, min_time_ms, self.header.last_restore);
-        // A restore of older data raises the version in its own entry.
-        if self.header.accepted.wall_time_ms == self.header.clock.wall_time_ms {
+        // A restore of older data raises the version in its own entry, and records its tag only once.
+        let is_restoring = self.header.accepted.wall_time_ms == self.header.clock.wall_time_ms;
+        let last_restore = self.header.last_restore.filter(|_| !is_restoring);
+        self.call_clock = CallClock::new(time_ms, min_time_ms, last_restore);
+        if is_restoring {
             self.expire_lost_calls();
         }
     }

@@ -21,14 +21,35 @@ impl World {
         file_prefix: &str,
         text: &str,
     ) -> Result<bool, StorageError> {
+        self.damage_match(slot, file_prefix, |bytes| {
+            bytes.windows(text.len()).position(|bytes| bytes == text.as_bytes())
+        })
+    }
+
+    /// Like [`Self::damage_text`], for the last occurrence in each file.
+    pub fn damage_last_text(
+        &mut self,
+        slot: Slot,
+        file_prefix: &str,
+        text: &str,
+    ) -> Result<bool, StorageError> {
+        self.damage_match(slot, file_prefix, |bytes| {
+            bytes.windows(text.len()).rposition(|bytes| bytes == text.as_bytes())
+        })
+    }
+
+    fn damage_match(
+        &mut self,
+        slot: Slot,
+        file_prefix: &str,
+        find_offset: impl Fn(&[u8]) -> Option<usize>,
+    ) -> Result<bool, StorageError> {
         let replica = self.get_replica(NodeId::Replica(slot));
         let mut is_found = false;
         for name in replica.disk.list_files()?.iter().filter(|name| name.starts_with(file_prefix)) {
             let bytes =
                 replica.disk.open_file(name)?.expect("the file was just listed").read_all()?;
-            if let Some(offset) =
-                bytes.windows(text.len()).position(|bytes| bytes == text.as_bytes())
-            {
+            if let Some(offset) = find_offset(&bytes) {
                 is_found |= replica.disk.flip_bit(name, 8 * offset as u64);
             }
         }

@@ -95,11 +95,14 @@ fn refuses_only_the_retry_of_a_record_that_no_replica_has() {
 fn restart_without_bindings(world: &mut World, lost_count: usize) -> Outcome<Vec<Vec<Request>>> {
     // The last 420 request IDs have equal lengths, so none is a prefix of another.
     let (requests, slots) = (sign_requests::<520>(world)?, world.list_slots());
-    // No file has a request ID that crosses the end of a segment.
-    let pairs = requests
-        .chunks(2)
-        .rev()
-        .filter(|pair| slots.iter().all(|slot| damage_record(world, *slot, "archive-0", &pair[0])));
+    // No file has a request ID that crosses the end of a segment. A hash follows each ID, so an earlier,
+    // shorter ID can match too.
+    let pairs = requests.chunks(2).rev().filter(|pair| {
+        let Request::Sign(request, _) = &pair[0] else { panic!("{} has no request ID", pair[0]) };
+        slots
+            .iter()
+            .all(|slot| world.damage_last_text(*slot, "archive-0", &request.request_id).unwrap())
+    });
     let pairs = Vec::from_iter(pairs.take(lost_count));
     assert_eq!(pairs.len(), lost_count);
     kill(world, list_replicas(world), 100);

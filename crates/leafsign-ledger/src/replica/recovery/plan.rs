@@ -13,7 +13,7 @@ use crate::ReplicaConfig;
 use crate::replica::seal_cause::{STORES_LOST, SealCause};
 use crate::reservations::{Record, RecordFormat, StorePlacement};
 use crate::state::limits::MAX_DECISION_BYTES;
-use crate::state::{CeilingId, Decision, EpochCause, EpochStart};
+use crate::state::{CallClock, CeilingId, Decision, EpochCause, EpochStart};
 
 /// The first cluster version with sectors. No cold start raises the version beyond it.
 pub const SECTORS_VERSION: u32 = 5;
@@ -220,7 +220,8 @@ pub fn choose_epoch(
     let time_ms = known_epochs.iter().map(Epoch::get_time_ms).fold(wall_time_ms, u64::max);
     let earlier_epochs = known_epochs.into_iter().filter(|it| it.get_generation() == generation);
     let highest = earlier_epochs.fold(Epoch::from_generation(generation, time_ms), Epoch::max);
-    Epoch { number: highest.number + 1, nonce }
+    let epoch = Epoch { number: highest.number + 1, nonce };
+    CallClock::assign_next_tag(epoch, known_epochs[0].max(known_epochs[1]))
 }
 
 impl Draft {

@@ -16,15 +16,23 @@ struct Model {
     state: LedgerState,
     wall_time_ms: u64,
     answered: Vec<OperationKey>,
-    restore_count: u64,
+    /// The highest epoch, which the stores hold.
+    epoch: Epoch,
+    /// The random part of the next epoch.
+    nonce: u32,
 }
 
 impl Model {
     fn new(cluster_version: u32) -> Self {
         let mut state = LedgerState::default();
         state.header.cluster_version = 4;
-        let mut model =
-            Self { state, wall_time_ms: START_MS, answered: Vec::new(), restore_count: 0 };
+        let mut model = Self {
+            state,
+            wall_time_ms: START_MS,
+            answered: Vec::new(),
+            epoch: Epoch::default(),
+            nonce: 0,
+        };
         model.advance(0, 0);
         model.apply(Decision::RaiseVersion { cluster_version });
         model
@@ -43,13 +51,14 @@ impl Model {
         self.state.advance_clock(self.wall_time_ms, 1000 * elapsed_ms);
     }
 
-    /// Continues from `backup`. The epochs differ by 2, so that no two of them get the same tag.
+    /// Continues from `backup`.
     fn restore(&mut self, backup: &LedgerState) {
         self.state = backup.clone();
         self.advance(0, 0);
-        self.restore_count += 1;
+        let epoch = Epoch { number: self.epoch.number + 1, nonce: self.nonce };
+        self.epoch = CallClock::assign_next_tag(epoch, self.epoch);
         let header = &mut self.state.header;
-        header.last_restore = Some(Epoch { number: 2 * self.restore_count, nonce: 0 });
+        header.last_restore = Some(self.epoch);
         header.accepted.wall_time_ms = self.wall_time_ms;
         self.state.expire_lost_calls();
         self.apply(Decision::RaiseVersion { cluster_version: 5 });
@@ -156,9 +165,10 @@ fn restore_of_version_4_expires_the_calls_of_a_faster_clock() {
     assert!(!model.accepts_a_copy() && model.call());
 }
 
-/// Makes the next restore derive the tag of the latest one, as 1 of 128 restores does.
+/// Gives the next restore a nonce that would derive the tag of the latest one, as 1 of 128 does.
 fn repeat_restore_tag(model: &mut Model) {
-    model.restore_count += 63;
+    let Epoch { number, nonce } = model.epoch;
+    model.nonce = (number ^ (number + 1)) as u32 ^ nonce;
 }
 
 #[test]
@@ -177,8 +187,7 @@ fn repeated_restore_of_a_clock_that_is_ahead_expires_the_lost_calls() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a copy is accepted")]
-fn known_issue_restore_with_a_repeated_tag_expires_the_calls_after_a_step_back() {
+fn restore_with_a_repeated_tag_expires_the_calls_after_a_step_back() {
     let mut model = Model::new(5);
     let backup = model.state.clone();
     model.restore(&backup);
@@ -188,7 +197,7 @@ fn known_issue_restore_with_a_repeated_tag_expires_the_calls_after_a_step_back()
     assert!(model.call());
     repeat_restore_tag(&mut model);
     model.restore(&backup);
-    assert!(!model.accepts_a_copy(), "known issue: a copy is accepted");
+    assert!(!model.accepts_a_copy());
 }
 
 #[derive(Clone, Debug)]
@@ -202,7 +211,8 @@ enum Step {
     ArbitraryCall(i64, bool),
     Raise,
     BackUp,
-    Restore(prop::sample::Index),
+    /// With the random part of its epoch, from a range in which it often repeats a tag.
+    Restore(prop::sample::Index, u32),
 }
 
 fn generate_step() -> impl Strategy<Value = Step> {
@@ -215,7 +225,7 @@ fn generate_step() -> impl Strategy<Value = Step> {
         2 => (-minute_ms..minute_ms, any::<bool>()).prop_map(|(offset_ms, is_wall)| Step::ArbitraryCall(offset_ms, is_wall)),
         1 => Just(Step::Raise),
         1 => Just(Step::BackUp),
-        1 => any::<prop::sample::Index>().prop_map(Step::Restore),
+        1 => (any::<prop::sample::Index>(), 0..4u32).prop_map(|(index, nonce)| Step::Restore(index, nonce)),
     ]
 }
 
@@ -246,7 +256,8 @@ proptest! {
                 }
                 Step::Raise => model.apply(Decision::RaiseVersion { cluster_version: 5 }),
                 Step::BackUp => backups.push(model.state.clone()),
-                Step::Restore(index) => {
+                Step::Restore(index, nonce) => {
+                    model.nonce = nonce;
                     model.restore(index.get(&backups));
                     // Only the margin covers these, so they rely on the lost history's clocks.
                     for key in model.answered.extract_if(.., |key| untagged.contains(key)) {
