@@ -126,6 +126,8 @@ pub struct HeartbeatDetails {
     pub tagged_mark: Option<TaggedMark>,
     /// Of the signer's HTTPS API. It tells apart the processes that share a certificate.
     pub address: Option<SocketAddr>,
+    /// The receiver's latest [`ReplyDetails::challenge`].
+    pub echoed_challenge: Option<u64>,
 }
 
 /// A command for the log, with the sender's mark. A history that lacks the mark drops the command.
@@ -272,6 +274,8 @@ pub struct ReplyDetails {
     pub cluster_version: u32,
     /// Of the reply's `mark`.
     pub mark_tag: Option<MarkTag>,
+    /// A heartbeat echoes it, to show that it is newer than the replica's last clock gap (S7).
+    pub challenge: u64,
 }
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]

@@ -86,7 +86,6 @@ impl Replica {
         if self.is_committing() {
             self.gate.record_commit();
         }
-        self.update_uptime();
         self.compact_log();
         if let Some((slot, digest)) = effects.logged_digest {
             self.checkpoints.record_peer_digest(slot, digest);

@@ -167,10 +167,8 @@ impl Replica {
         }
     }
 
-    /// Returns a value that differs from all earlier ones, although a memory snapshot repeats the
-    /// operating system's random bytes: no two resumes reach this step in the same nanosecond.
     pub(super) fn create_nonce(&mut self) -> u64 {
-        let monotonic_ns = self.now.monotonic.as_nanos() as u64;
-        self.draw_random() ^ self.now.wall_time_ms ^ monotonic_ns.reverse_bits()
+        let random = self.draw_random();
+        self.now.derive_nonce(random)
     }
 }

@@ -26,6 +26,14 @@ pub struct Now {
     pub entropy: u64,
 }
 
+impl Now {
+    /// Returns a value that differs from all earlier ones, although a memory snapshot repeats
+    /// `random`: no two resumes reach this step in the same nanosecond.
+    pub(super) fn derive_nonce(&self, random: u64) -> u64 {
+        random ^ self.wall_time_ms ^ (self.monotonic.as_nanos() as u64).reverse_bits()
+    }
+}
+
 #[derive(Clone, Debug)]
 pub enum Input {
     /// Runs the due timers, and sends what the earlier inputs have batched. The driver gives it

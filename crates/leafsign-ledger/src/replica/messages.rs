@@ -175,6 +175,10 @@ pub struct StatusDetails {
     /// Whether the sender defers the requests of the keys in the archive's unanchored prefix.
     pub is_prefix_unverified: bool,
     pub prefix_report: Option<super::maintenance::PrefixReport>,
+    /// The receiver echoes it, to show that its report is newer than the sender's last clock gap (S7).
+    pub challenge: Option<u64>,
+    /// The `challenge` of the report in [`StatusReport::echo`].
+    pub echoed_challenge: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

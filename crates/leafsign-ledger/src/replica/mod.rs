@@ -55,6 +55,7 @@ mod stores;
 mod tests;
 mod timers;
 mod versions;
+mod witnesses;
 
 use std::mem::discriminant;
 use std::sync::Arc;
@@ -275,6 +276,7 @@ impl Replica {
         if has_committed || self.raft.is_idle(now.monotonic) {
             self.committed_at = Some(now.monotonic);
         }
+        self.update_uptime();
     }
 
     pub fn list_stage_metrics(&self) -> Vec<leafsign_flow::StageMetrics> {
@@ -393,9 +395,9 @@ impl Replica {
         if gap_ms > self.config.timing.max_pause_ms {
             tracing::warn!(gap_ms, "the clocks show a gap, so the replica reads its head again");
             self.gate = CampaignGate::from_clock_gap(ClockGap::measure(earlier, now));
-            // The monotonic clock may not have advanced, so reports from before the gap still look recent.
-            self.peers.record_clock_gap(now.wall_time_ms);
-            self.signers.discard_witness_claims();
+            self.peers.renew_challenge(now);
+            // An operator's confirmation that waits in a socket is about the time before the gap.
+            (self.diagnosis, self.seal_cause) = Default::default();
             (self.timers, self.committed_at) = (Timers::default(), None);
             self.stores.invalidate_cached_head();
             self.stores.get_objects().discard_pending_samples();

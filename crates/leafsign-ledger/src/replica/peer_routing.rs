@@ -33,7 +33,8 @@ impl Replica {
                 | PeerMessage::CopyReply(_)
                 | PeerMessage::Consensus(Message::Append { .. } | Message::RelayAppend { .. })
         );
-        let has_correct_clock = is_data && self.peers.accepts_delayed_data(from, wall_time_ms);
+        let has_correct_clock = is_data
+            && self.peers.find_peer(from).is_some_and(|peer| peer.clock_offset_ms.is_none());
         let clock_offset_ms = self.find_clock_offset(wall_time_ms).filter(|_| !has_correct_clock);
         let now = self.now.monotonic;
         if let PeerMessage::Forward(_) | PeerMessage::Consensus(Message::Append { .. }) = message {

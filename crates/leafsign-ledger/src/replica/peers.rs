@@ -9,7 +9,10 @@ use leafsign_protocol::{Appended, LogPosition, Mark, ReplicaId, Slot};
 
 use super::io::Now;
 use super::jitter::JitterMeter;
-use super::messages::{Echo, HealthReport, IncarnationReport, PeerStatus, StatusReport};
+use super::messages::{
+    Echo, HealthReport, IncarnationReport, PeerStatus, StatusDetails, StatusReport,
+};
+use super::witnesses::{WitnessChallenge, WitnessResponse};
 use crate::timing::{NODE_TIMEOUT, STATUS_INTERVAL};
 
 /// The round trip is the minimum of this many samples, a minute's worth: an overloaded link must
@@ -25,8 +28,7 @@ const MAX_LAG: Duration = Duration::from_millis(60);
 pub struct Peers {
     max_clock_error_ms: u64,
     started_at: Duration,
-    /// The wall time after this replica's latest clock gap, or 0.
-    gap_end_ms: u64,
+    challenge: WitnessChallenge,
     /// This process has sent the reports from `first_counter` to `counter`.
     first_counter: u64,
     counter: u64,
@@ -58,11 +60,12 @@ pub struct ReportOutcome {
 
 impl Peers {
     /// The counter starts above that of an earlier process, which had the same ID.
-    pub fn new(Now { monotonic, wall_time_ms, .. }: Now, max_clock_error_ms: u64) -> Self {
+    pub fn new(now: Now, max_clock_error_ms: u64) -> Self {
+        let Now { monotonic, wall_time_ms, .. } = now;
         Self {
             max_clock_error_ms,
             started_at: monotonic,
-            gap_end_ms: 0,
+            challenge: WitnessChallenge::for_new_process(now, wall_time_ms + 1),
             first_counter: wall_time_ms + 1,
             counter: wall_time_ms,
             peers: BTreeMap::new(),
@@ -74,22 +77,21 @@ impl Peers {
         self.peers.get(&slot)
     }
 
-    /// Counts no peer as a witness (S7), or as confirmed by one, until its next report.
-    pub fn record_clock_gap(&mut self, wall_time_ms: u64) {
-        self.gap_end_ms = wall_time_ms;
-        for status in self.peers.values_mut().map(|peer| &mut peer.report.status) {
-            status.disk.has_continuous_uptime = false;
-            if let Some(head) = &mut status.head.0 {
-                head.is_confirmed = false;
-            }
-        }
+    /// Returns what a peer or a signer must echo to count as a witness (S7).
+    pub fn get_challenge(&self) -> WitnessChallenge {
+        self.challenge
     }
 
-    /// Returns whether `slot`'s data from `wall_time_ms` may be old only from waiting in a queue.
-    /// Data from before a clock gap could commit an entry, and so make this replica a witness (S7).
-    pub fn accepts_delayed_data(&self, slot: Slot, wall_time_ms: u64) -> bool {
-        wall_time_ms >= self.gap_end_ms.saturating_sub(self.max_clock_error_ms)
-            && self.find_peer(slot).is_some_and(|peer| peer.clock_offset_ms.is_none())
+    /// Call it after a clock gap. No earlier report counts as a witness's afterwards.
+    pub fn renew_challenge(&mut self, now: Now) {
+        self.challenge = WitnessChallenge::for_clock_gap(now, self.get_next_counter());
+    }
+
+    /// Returns the statuses that the answering peers created after this replica's start and its latest
+    /// clock gap.
+    pub fn list_fresh_statuses(&self, now: Duration) -> impl Iterator<Item = &PeerStatus> {
+        let is_fresh = |peer: &&Peer| self.challenge.accepts_response(peer.get_witness_response());
+        self.list_answering(now).filter(is_fresh).map(Peer::get_status)
     }
 
     /// Returns the last report of every peer ever heard.
@@ -197,6 +199,11 @@ impl Peers {
             let (counter, sent_us) = (self.counter, now.as_micros() as u64);
             let (status, backlog_ms) = (status.clone(), Appended(backlog_ms));
             let (incarnation, health, revocations) = Default::default();
+            let details = StatusDetails {
+                challenge: Some(self.challenge.get_nonce()),
+                echoed_challenge: self.find_peer(slot).and_then(|it| it.report.details.0.challenge),
+                ..StatusDetails::default()
+            };
             (
                 slot,
                 StatusReport {
@@ -208,7 +215,7 @@ impl Peers {
                     incarnation,
                     health,
                     revocations,
-                    details: Appended::default(),
+                    details: Appended(details),
                 },
             )
         };
@@ -229,6 +236,7 @@ impl Peers {
         let has_unsent_echo = future_echo.is_some();
         if let Some(echo) = future_echo {
             (self.first_counter, self.counter) = (echo.counter + 1, echo.counter);
+            self.challenge.raise_first_counter(self.first_counter);
         }
         // An earlier process, with another monotonic clock, sent the report that it repeats.
         let echo = echo.filter(|echo| echo.counter >= self.first_counter);
@@ -338,6 +346,14 @@ impl Peer {
     /// Returns whether its status is newer than this replica's report with `counter`.
     pub fn has_echoed(&self, counter: u64) -> bool {
         self.report.echo.is_some_and(|echo| echo.counter >= counter)
+    }
+
+    fn get_witness_response(&self) -> WitnessResponse {
+        match (self.report.details.0.echoed_challenge, self.report.echo) {
+            (Some(nonce), _) => WitnessResponse::Nonce(nonce),
+            (None, Some(echo)) => WitnessResponse::Counter(echo.counter),
+            (None, None) => WitnessResponse::Missing,
+        }
     }
 
     pub fn get_slot(&self) -> Slot {

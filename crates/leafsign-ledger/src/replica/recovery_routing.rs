@@ -32,7 +32,7 @@ impl Replica {
         let (now, own) = (self.now.monotonic, self.get_peer_status());
         let statuses = Vec::from_iter([&own].into_iter().chain(self.peers.list_statuses(now)));
         let heads = self.assess_reported_heads(&nodes, &statuses);
-        self.gate.update_without_commits(&statuses, &nodes, heads);
+        self.gate.update_without_commits(self.peers.list_fresh_statuses(now), &nodes, heads);
         let is_lost = is_majority(statuses.len(), self.config.replica_count)
             && !statuses.iter().any(|status| status.is_committing);
         let peer_heads = if is_lost { self.stores.read_peer_heads(now) } else { Vec::new() };
@@ -111,9 +111,22 @@ impl Replica {
             .then_some(cause)
     }
 
-    /// Call it when this replica has applied an entry, or has adopted a head.
+    /// Makes this replica a witness (S7) once a group has committed after its start and its latest clock
+    /// gap. Frames from before the gap can commit entries too. They cannot confirm the new incarnation,
+    /// nor show a witness of this history that has answered the new challenge.
     pub(super) fn update_uptime(&mut self) {
-        if self.is_committing() && self.summary.members.is_promoted(self.raft.get_id()) {
+        let is_witness = |status: &PeerStatus| {
+            status.disk.has_continuous_uptime
+                && status
+                    .applied
+                    .is_some_and(|mark| self.raft.get_log().contains(&mark) == Some(true))
+        };
+        if !self.gate.has_continuous_uptime()
+            && self.is_committing()
+            && self.summary.members.is_promoted(self.raft.get_id())
+            && (self.raft.is_confirmed()
+                || self.peers.list_fresh_statuses(self.now.monotonic).any(is_witness))
+        {
             self.gate.start_uptime();
         }
     }
@@ -121,7 +134,7 @@ impl Replica {
     /// Returns whether this replica is in a majority with continuous uptime, which knows every term
     /// that has had a leader.
     pub(super) fn has_surviving_majority(&self) -> bool {
-        let peers = self.peers.list_statuses(self.now.monotonic);
+        let peers = self.peers.list_fresh_statuses(self.now.monotonic);
         let peer_count = peers.filter(|status| status.disk.has_continuous_uptime).count();
         self.gate.has_continuous_uptime() && is_majority(peer_count + 1, self.config.replica_count)
     }
@@ -455,9 +468,6 @@ impl Replica {
         }
         let observed = self.merge_observed_marks();
         let later_restore = observed.last_restore.filter(|epoch| *epoch > log_epoch);
-        let signers = Vec::from_iter(
-            self.signers.list_connected().filter(|signer| signer.clock_offset_ms.is_none()),
-        );
         let highest_commit = marks.iter().map(|mark| mark.position).max();
         let has_comparable_heads =
             header.has_heads() && highest_commit.is_some_and(|it| it.term.epoch == log_epoch);
@@ -473,8 +483,11 @@ impl Replica {
             wall_time_ms: self.now.wall_time_ms,
             observed,
             has_continuous_uptime: self.gate.has_continuous_uptime()
-                || self.peers.list_statuses(now).any(|status| status.disk.has_continuous_uptime)
-                || signers.iter().any(|signer| signer.has_continuous_uptime),
+                || self
+                    .peers
+                    .list_fresh_statuses(now)
+                    .any(|status| status.disk.has_continuous_uptime)
+                || self.signers.has_witness(self.peers.get_challenge()),
             participants,
             loss: loss.or(later_restore.map(Loss::LaterEpoch)),
             commit_count,

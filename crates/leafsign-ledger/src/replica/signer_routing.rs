@@ -17,6 +17,7 @@ use super::messages::{Proposal, Request};
 use super::requests::{PendingProposal, Proposer, compute_shortcut_counter};
 use super::signer_evidence::CheckedEvidence;
 use super::signers::Connection;
+use super::witnesses::WitnessResponse;
 use super::{Action, Phase, Replica};
 use crate::work::{Read, Waiter};
 
@@ -210,6 +211,7 @@ impl Replica {
         let mark = self.summary.mark.filter(|_| is_ready && is_mark_known);
         let mark_tag = mark.map(|mark| self.config.key_encryption_key.compute_mark_tag(&mark));
         let cluster_version = self.summary.header.cluster_version;
+        let challenge = self.peers.get_challenge().get_nonce();
         let reply = HeartbeatReply {
             counter,
             readiness,
@@ -226,7 +228,7 @@ impl Replica {
             has_version_4: Appended(self.summary.header.has_version_4()),
             ledger_time_ms: Appended(Some(self.summary.call_time_ms)),
             revocations: Appended(if has_revocations { Vec::new() } else { revocations.to_vec() }),
-            details: Appended(Some(ReplyDetails { cluster_version, mark_tag })),
+            details: Appended(Some(ReplyDetails { cluster_version, mark_tag, challenge })),
         };
         self.send_to_signer(to, ReplicaMessage::Heartbeat(reply), actions);
         let address = details.as_ref().and_then(|details| details.address);
@@ -241,6 +243,11 @@ impl Replica {
             release,
             has_continuous_uptime: has_continuous_uptime.0
                 && (ignored_mark.is_none() || is_mark_known),
+            witness_response: match details.map(|details| details.echoed_challenge) {
+                Some(Some(nonce)) => WitnessResponse::Nonce(nonce),
+                Some(None) => WitnessResponse::Missing,
+                None => WitnessResponse::Connection,
+            },
             sent_revocations: revocations,
         };
         self.signers.record_heartbeat(self.now.monotonic, to, connection, &checked);

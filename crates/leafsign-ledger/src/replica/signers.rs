@@ -10,6 +10,7 @@ use leafsign_protocol::operator::{RevokedCertificates, SignerInstance, SignerSta
 
 use super::messages::ObservedMarks;
 use super::signer_evidence::CheckedEvidence;
+use super::witnesses::{WitnessChallenge, WitnessResponse};
 use crate::state::Sessions;
 use crate::timing::NODE_TIMEOUT;
 
@@ -39,6 +40,7 @@ pub struct Connection {
     pub release: CompactString,
     /// False while its mark might hide a rollback, since it is then no witness (S7).
     pub has_continuous_uptime: bool,
+    pub witness_response: WitnessResponse,
     pub sent_revocations: Arc<[RevokedCertificates]>,
 }
 
@@ -113,11 +115,13 @@ impl Signers {
         self.connections.insert(id, (now, connection));
     }
 
-    /// Counts no signer as a witness (S7) until its next heartbeat.
-    pub fn discard_witness_claims(&mut self) {
-        for (_, connection) in self.connections.values_mut() {
-            connection.has_continuous_uptime = false;
-        }
+    /// Returns whether a signer has run without a clock gap, also after `challenge` was chosen (S7).
+    pub fn has_witness(&self, challenge: WitnessChallenge) -> bool {
+        self.list_connected().any(|signer| {
+            signer.has_continuous_uptime
+                && signer.clock_offset_ms.is_none()
+                && challenge.accepts_response(signer.witness_response)
+        })
     }
 
     pub fn remove_timed_out(&mut self, now: Duration) {

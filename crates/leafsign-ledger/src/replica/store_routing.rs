@@ -145,7 +145,6 @@ impl Replica {
                 tracing::info!(id = %head.id, term = %head.vote.term, "adopting the head");
                 let nonce = self.create_nonce();
                 self.raft.adopt_head(now, head, nonce);
-                self.update_uptime();
             }
             Some(HeadEvent::Lost) => {
                 tracing::warn!("the head has moved, is missing, or was written by another process");

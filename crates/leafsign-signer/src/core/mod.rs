@@ -506,14 +506,17 @@ impl Core {
             key_creations: self.submissions.list_key_creations(),
             release: leafsign_protocol::RELEASE.into(),
             has_continuous_uptime: leafsign_protocol::Appended(self.session.has_opened()),
-            details: leafsign_protocol::Appended(Some(HeartbeatDetails {
+            details: leafsign_protocol::Appended(None),
+        };
+        for slot in self.replicas.list_slots() {
+            let mut heartbeat = heartbeat.clone();
+            heartbeat.details.0 = Some(HeartbeatDetails {
                 tagged_mark: self.evidence.saved.tagged_mark,
                 // The driver knows it.
                 address: None,
-            })),
-        };
-        for slot in self.replicas.list_slots() {
-            context.send(slot, SignerMessage::Heartbeat(heartbeat.clone()));
+                echoed_challenge: self.replicas.find_challenge(slot),
+            });
+            context.send(slot, SignerMessage::Heartbeat(heartbeat));
         }
     }
 

@@ -46,6 +46,8 @@ struct Replica {
     is_lagging: bool,
     /// 0 from wire version 5.
     cluster_version: u32,
+    /// That of its latest reply, which the next heartbeat echoes.
+    challenge: Option<u64>,
     ledger_time_ms: u64,
     reported_backlog: Duration,
     link_backlog: LinkBacklog,
@@ -110,6 +112,7 @@ impl Replicas {
             readiness: Readiness::NotReady,
             is_lagging: false,
             cluster_version: 0,
+            challenge: None,
             ledger_time_ms: 0,
             reported_backlog: Duration::ZERO,
             link_backlog: LinkBacklog::default(),
@@ -194,6 +197,10 @@ impl Replicas {
         slots.map(|slot| self.get_replica(slot).cluster_version).max().unwrap_or(0)
     }
 
+    pub fn find_challenge(&self, slot: Slot) -> Option<u64> {
+        self.get_replica(slot).challenge
+    }
+
     pub fn get_ledger_time_ms(&self, slot: Slot) -> u64 {
         self.get_replica(slot).ledger_time_ms
     }
@@ -258,6 +265,7 @@ impl Replicas {
         match &frame.message {
             ReplicaMessage::Heartbeat(reply) => {
                 replica.cluster_version = reply.details.0.unwrap_or_default().cluster_version;
+                replica.challenge = reply.details.0.map(|details| details.challenge);
                 replica.ledger_time_ms = reply.ledger_time_ms.0.unwrap_or(frame.wall_time_ms);
                 replica.reported_backlog = Duration::from_millis(reply.backlog_ms.0.into());
                 replica.link_backlog.record_control_frame(time.wall_ms, frame.wall_time_ms);

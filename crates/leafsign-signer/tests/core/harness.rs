@@ -227,6 +227,7 @@ impl Harness {
                     details: Appended(Some(ReplyDetails {
                         cluster_version: self.cluster_version,
                         mark_tag: self.mark_tag,
+                        challenge: 0,
                     })),
                 };
                 self.deliver(slot, ReplicaMessage::Heartbeat(reply));

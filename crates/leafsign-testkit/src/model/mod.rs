@@ -15,6 +15,7 @@
 //! - [`liveness`]: After a crash of every process, an intact majority resumes without a restore.
 //! - [`leases`]: The promises hold for any decision of the leader, and for cloned signers.
 //! - [`cold_start`]: Every answer to `recover` that trusts the stores.
+//! - [`witnesses`]: No frame from before a clock gap lets a replica campaign.
 //! - [`kept_history`]: Which entries of its log a restore keeps.
 //! - [`skip_cost`]: A restore skips a bounded number of leaves.
 
@@ -33,6 +34,7 @@ mod protocol;
 pub mod records;
 mod search;
 pub mod skip_cost;
+pub mod witnesses;
 
 pub use self::protocol::{Model, Protocol};
 pub use self::search::Report;

@@ -14,6 +14,7 @@ mod liveness;
 mod migration;
 mod records;
 mod skip_cost;
+mod witnesses;
 
 use std::collections::BTreeMap;
 

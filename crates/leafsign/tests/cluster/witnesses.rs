@@ -93,8 +93,7 @@ fn running_signers_are_witnesses_after_a_step_of_the_replicas_clocks() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no witness ran")]
-fn known_issue_queued_heartbeat_is_no_witness_after_a_pause_of_all_nodes() {
+fn queued_heartbeat_is_no_witness_after_a_pause_of_all_nodes() {
     // The pause is a gap, but shorter than `max_clock_error_ms`.
     let builder = create_builder()
         .ledger_toml("timing.max_pause_ms = 2000")
@@ -109,7 +108,7 @@ fn known_issue_queued_heartbeat_is_no_witness_after_a_pause_of_all_nodes() {
     cluster.ledgers.iter().for_each(|node| node.resume());
     sleep(Duration::from_secs(2));
     cluster.signers.iter().for_each(|node| node.resume());
-    assert_eq!(wait_for_final_state(cluster), "sealed", "known issue: no witness ran");
+    assert_eq!(wait_for_final_state(cluster), "sealed");
 }
 
 #[test]

@@ -97,15 +97,15 @@ impl CampaignGate {
         (self.may_campaign, self.hears_survivor) = (self.has_continuous_uptime, false);
     }
 
-    /// `statuses` are those of this replica and of the peers that answer.
-    pub fn update_without_commits(
+    /// `fresh_statuses` are those that the peers created after this replica's latest clock gap.
+    pub fn update_without_commits<'a>(
         &mut self,
-        statuses: &[&PeerStatus],
+        mut fresh_statuses: impl Iterator<Item = &'a PeerStatus>,
         nodes: &NodeReport,
         heads: HeadsAssessment,
     ) {
-        let is_confirmed =
-            statuses.iter().any(|status| status.head.0.is_some_and(|head| head.is_confirmed));
+        let is_confirmed = self.is_confirmed()
+            || fresh_statuses.any(|status| status.head.0.is_some_and(|head| head.is_confirmed));
         self.hears_survivor =
             nodes.loss.is_none() && nodes.has_continuous_uptime && !is_mutant!(IgnoresSurvivors);
         let has_evidence = is_confirmed || self.hears_survivor;
