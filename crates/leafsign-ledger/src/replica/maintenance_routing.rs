@@ -14,7 +14,8 @@ use super::messages::{PeerMessage, Request};
 use super::requests::Proposer;
 use super::{Action, Replica};
 use crate::ReplicaError;
-use crate::state::{Reply, StateDigest};
+use crate::disk::find_log_version;
+use crate::state::{MIN_CLUSTER_VERSION, Reply, StateDigest};
 use crate::storage::ScrubCursor;
 use crate::timing::OPERATOR_TIMEOUT;
 use crate::work::{ApplyTask, Caller, Job, LogTask, Read, Task};
@@ -180,8 +181,17 @@ impl Replica {
         self.route_scrub_event(event, actions);
     }
 
+    /// Returns whether a record that is lost with its index gets a placeholder, which release 0.4.0
+    /// cannot decode. A migration needs one to replay the log, and no earlier release opens its disks (M1).
+    pub(super) fn allows_unknown_placeholders(&self) -> bool {
+        let (header, applied_count) = (&self.summary.header, self.summary.get_applied_count());
+        let is_migrating = !header.has_version_4()
+            && find_log_version(header, self.raft.get_log(), applied_count) != MIN_CLUSTER_VERSION;
+        self.is_version_5_committed() || (is_migrating && self.get_answering_version() >= 5)
+    }
+
     /// The applied state can have version 4 only because a lost record blocks the entries before the raise.
-    pub(super) fn is_version_5_committed(&self) -> bool {
+    fn is_version_5_committed(&self) -> bool {
         let (log, commit_count) = (self.raft.get_log(), self.raft.get_commit_count());
         let entries = log.iter_from(self.summary.get_applied_count());
         let mut committed = entries.take_while(|entry| entry.mark.position.index < commit_count);
@@ -207,9 +217,10 @@ impl Replica {
             Some(ScrubEvent::Verify { cursor, byte_count }) => {
                 let sources = self.peers.list_repair_sources(self.now.monotonic);
                 let lost_offsets = self.scrub.list_lost_offsets(&sources);
-                // Release 0.4.0 cannot decode the placeholder that such a record gets.
-                let unindexed_offset =
-                    self.scrub.get_unindexed_offset().filter(|_| self.is_version_5_committed());
+                let unindexed_offset = self
+                    .scrub
+                    .get_unindexed_offset()
+                    .filter(|_| self.allows_unknown_placeholders());
                 Job::scrub_archive(
                     self.summary.generation,
                     cursor,

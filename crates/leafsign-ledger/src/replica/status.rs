@@ -76,7 +76,7 @@ impl Replica {
             )),
             ledger_time_ms: Appended(Some(self.summary.call_time_ms)),
             unindexed_archive_offset: Appended(
-                self.scrub.get_unindexed_offset().filter(|_| !self.is_version_5_committed()),
+                self.scrub.get_unindexed_offset().filter(|_| !self.allows_unknown_placeholders()),
             ),
             lost_ranges: Appended(
                 self.summary.unknown_ranges.iter().take(MAX_LOST_RANGE_COUNT).cloned().collect(),

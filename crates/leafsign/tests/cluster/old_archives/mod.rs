@@ -4,6 +4,7 @@ mod lost_certificates;
 mod previous_release;
 mod replays;
 mod shared_blocks;
+mod unindexed_records;
 
 use std::ops::Range;
 use std::path::PathBuf;
