@@ -127,8 +127,9 @@ class Client:
     ) -> Iterator[bytes]:
         """Yields the verified signature of each message, in order and in bounded memory. The options are those of `sign`.
 
-        It reads and signs up to 4,000 messages ahead. It raises the error of the first message that fails, with that
-        message's `index`. Later messages may be signed by then, and a rerun spends no second leaf on them.
+        It reads and signs up to 4,000 messages ahead at first, and up to 64,000 later. It raises the error of the first
+        message that fails, with that message's `index`. Later messages may be signed by then, and a rerun spends no
+        second leaf on them.
         """
         for name, values in [("messages", messages), ("request_ids", request_ids)]:
             if isinstance(values, (str, bytes, bytearray, memoryview)):

@@ -2,6 +2,7 @@
 
 use leafsign_cli::formats::derive_message;
 use leafsign_client::{BatchPipeline, BatchRequest, Message};
+use leafsign_protocol::Attributes;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
@@ -22,8 +23,30 @@ pub struct SignatureStream {
 
 impl SignatureStream {
     pub fn new(signer: KeySigner, requests: Py<PyIterator>) -> Self {
-        let pipeline = BatchPipeline::new(&signer.key);
+        let pipeline =
+            BatchPipeline::new(&signer.key, 0..signer.session.get_config().endpoints.len());
         Self { signer, requests: Some(requests), input_error: None, pipeline }
+    }
+
+    fn fill_pipeline(&mut self, py: Python<'_>) -> PyResult<()> {
+        let session = self.signer.session.clone();
+        let client = session.wait_for(py, self.signer.get_client())?;
+        while self.requests.is_some() && !self.pipeline.is_full() {
+            let request = self.read_request(py);
+            // The iterator above may use another client, so the runtime is entered only afterwards.
+            let _guard = session.get_runtime().enter();
+            match request {
+                Ok(Some(request)) => self.pipeline.push(&client, request, Attributes::default()),
+                Err(error) if !error.is_instance_of::<pyo3::exceptions::PyException>(py) => {
+                    return Err(error);
+                }
+                end => {
+                    (self.requests, self.input_error) = (None, end.err());
+                    self.pipeline.flush(&client);
+                }
+            }
+        }
+        Ok(())
     }
 
     fn read_request(&self, py: Python<'_>) -> PyResult<Option<BatchRequest>> {
@@ -51,26 +74,13 @@ impl SignatureStream {
         if session.is_inherited() {
             return Err(PyRuntimeError::new_err("a stream cannot continue after a fork"));
         }
-        let client = session.wait_for(py, self.signer.get_client())?;
-        while self.requests.is_some() && !self.pipeline.is_full() {
-            let request = self.read_request(py);
-            // The iterator above may use another client, so the runtime is entered only afterwards.
-            let _guard = session.get_runtime().enter();
-            match request {
-                Ok(Some(request)) => self.pipeline.push(&client, request),
-                Err(error) if !error.is_instance_of::<pyo3::exceptions::PyException>(py) => {
-                    return Err(error);
-                }
-                end => {
-                    (self.requests, self.input_error) = (None, end.err());
-                    self.pipeline.flush(&client);
-                }
+        let results = loop {
+            self.fill_pipeline(py)?;
+            match session.wait_for(py, async { Ok(self.pipeline.take_results().await) })? {
+                None => return Ok((Vec::new(), self.input_error.take())),
+                Some(results) if results.is_empty() => {}
+                Some(results) => break results,
             }
-        }
-        let Some(results) =
-            session.wait_for(py, async { Ok(self.pipeline.take_results().await) })?
-        else {
-            return Ok((Vec::new(), self.input_error.take()));
         };
         let mut signatures = Vec::with_capacity(results.len());
         for result in results {

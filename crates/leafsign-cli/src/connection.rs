@@ -7,6 +7,7 @@ use leafsign_client::{Client, ClientConfig};
 use leafsign_protocol::ErrorCode;
 
 use crate::input::read_small_file;
+use crate::login::ClientSource;
 use crate::{GlobalOptions, UsageError};
 
 /// Runs `command` with a client for the cluster that the client file names. Without a token, it
@@ -15,16 +16,8 @@ pub fn run_with_client(
     options: &GlobalOptions,
     command: impl AsyncFnOnce(Client) -> anyhow::Result<ExitCode>,
 ) -> anyhow::Result<ExitCode> {
-    let config = load_client_config(options)?;
-    run_on_runtime(async {
-        let has_token = !config.token.trim().is_empty();
-        command(if has_token {
-            Client::new(config)?
-        } else {
-            crate::login::log_in(config).await?.0
-        })
-        .await
-    })
+    let source = ClientSource::new(load_client_config(options)?)?;
+    run_on_runtime(async { command(source.get_client().await?).await })
 }
 
 pub fn run_on_runtime(

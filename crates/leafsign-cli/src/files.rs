@@ -17,7 +17,15 @@ pub fn persist_file(
     persist: impl FnOnce(NamedTempFile) -> Result<File, tempfile::PersistError>,
 ) -> std::io::Result<()> {
     file.as_file().sync_all()?;
-    let file = persist(file)?;
+    sync_name(&persist(file)?, path)
+}
+
+/// Syncs `file`, and its name `path`.
+pub(crate) fn sync_file(file: &File, path: &Path) -> std::io::Result<()> {
+    file.sync_all().and_then(|()| sync_name(file, path))
+}
+
+fn sync_name(file: &File, path: &Path) -> std::io::Result<()> {
     match File::open(get_parent_directory(path)) {
         // A directory can be writable and not readable, and Windows opens none this way.
         // Journaling file systems commit a file's rename with it.

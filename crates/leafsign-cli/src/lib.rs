@@ -16,6 +16,7 @@ macro_rules! eprintln {
 
 mod audit_log;
 mod audit_search;
+mod bulk;
 mod caliptra;
 mod commands;
 pub mod connection;
@@ -34,7 +35,6 @@ mod redaction;
 mod sign_jobs;
 pub mod time;
 pub mod tokens;
-mod upload_window;
 
 use std::path::PathBuf;
 

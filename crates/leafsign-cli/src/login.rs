@@ -1,6 +1,6 @@
 //! Logs in with the OIDC ID token that a CI job offers.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
 use leafsign_client::{Client, ClientConfig};
@@ -10,6 +10,7 @@ use leafsign_resolver::hedge_request;
 use leafsign_trust::{Verification, create_config_builder, load_system_certificates};
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Response, Url};
+use tokio::sync::Mutex;
 
 /// GitLab CI sets it if the job's `id_tokens` names it.
 const ID_TOKEN_VARIABLE: &str = "LEAFSIGN_ID_TOKEN";
@@ -17,6 +18,44 @@ const TEAM_VARIABLE: &str = "LEAFSIGN_TEAM";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// Doubles with each retry.
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// So that a clock that is ahead of the cluster's causes no login per call.
+const MIN_LOGIN_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Supplies a client with a valid token for as long as a job runs.
+pub struct ClientSource {
+    config: ClientConfig,
+    /// With the time of the next login, if it has logged in.
+    client: Mutex<Option<(Client, Option<Instant>)>>,
+}
+
+impl ClientSource {
+    pub fn new(config: ClientConfig) -> Result<Self, leafsign_client::Error> {
+        let has_token = !config.token.trim().is_empty();
+        let client = has_token.then(|| Client::new(config.clone())).transpose()?;
+        Ok(Self { config, client: client.map(|client| (client, None)).into() })
+    }
+
+    pub fn get_config(&self) -> &ClientConfig {
+        &self.config
+    }
+
+    /// Without a token in the configuration, logs in first, and again before that login expires.
+    pub async fn get_client(&self) -> anyhow::Result<Client> {
+        let mut state = self.client.lock().await;
+        if let Some((client, login_time)) = &*state
+            && login_time.is_none_or(|time| Instant::now() < time)
+        {
+            return Ok(client.clone());
+        }
+        let (client, token) = log_in(self.config.clone()).await?;
+        let login_time = token.expires_at_ms.map(|time_ms| {
+            let expiry = UNIX_EPOCH + Duration::from_millis(time_ms);
+            let lifetime = expiry.duration_since(SystemTime::now()).unwrap_or_default();
+            Instant::now() + lifetime.mul_f64(0.95).max(MIN_LOGIN_INTERVAL)
+        });
+        Ok(state.insert((client, login_time)).0.clone())
+    }
+}
 
 /// Returns a client with a new token of the job's team, and that token. Ignores `config.token`.
 pub async fn log_in(config: ClientConfig) -> anyhow::Result<(Client, NewToken)> {

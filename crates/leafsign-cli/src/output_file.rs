@@ -23,7 +23,7 @@ pub struct OutputFile {
 }
 
 /// What an output path refers to.
-enum Destination {
+pub(crate) enum Destination {
     StandardOutput,
     /// A device, a pipe or an inherited descriptor.
     Stream,
@@ -97,7 +97,7 @@ pub fn check_outputs<'a>(paths: impl IntoIterator<Item = &'a Path>) -> anyhow::R
         .try_for_each(|path| check_output(path).with_context(|| format_write_error(path)))
 }
 
-fn find_destination(path: &Path) -> std::io::Result<Destination> {
+pub(crate) fn find_destination(path: &Path) -> std::io::Result<Destination> {
     if is_standard_output(path) {
         return Ok(Destination::StandardOutput);
     }
@@ -120,7 +120,7 @@ fn find_destination(path: &Path) -> std::io::Result<Destination> {
     }
 }
 
-fn format_write_error(path: &Path) -> String {
+pub(crate) fn format_write_error(path: &Path) -> String {
     format!("cannot write {}", path.display())
 }
 

@@ -11,7 +11,9 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use leafsign_client::{BatchRequest, Client, Error, FileVersion, Message, MessageFile, Signature};
+use leafsign_client::{
+    BatchRequest, Client, Error, FileVersion, Message, MessageFile, Signature, UploadWindow,
+};
 use leafsign_lms::{HssPublicKey, HssSignature};
 use leafsign_pkix::CmsSigner;
 use leafsign_protocol::{Attributes, ErrorCode, KeyLeafIndex};
@@ -22,7 +24,6 @@ use crate::formats::{Prehash, open_message_file};
 use crate::output::is_standard_output;
 use crate::output_file::write_file;
 use crate::profiles::SignSettings;
-use crate::upload_window::UploadWindow;
 
 /// A longer file is streamed by itself.
 const MAX_BATCHED_FILE_LEN: u64 = 256 * 1024;

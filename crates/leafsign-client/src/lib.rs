@@ -18,6 +18,7 @@
 
 mod admin;
 mod audit;
+mod batch;
 mod change;
 mod config;
 mod connection;
@@ -37,6 +38,7 @@ mod reply_kind;
 mod retry;
 mod signing;
 mod tls;
+mod upload_window;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -47,13 +49,15 @@ use leafsign_protocol::{Attributes, TokenHash};
 use parking_lot::Mutex;
 
 pub use audit::{AuditPages, EncodedAuditPage};
+pub use batch::BatchRequest;
 pub use config::{ClientConfig, TOKEN_VARIABLE};
 pub use error::Error;
 pub use message::{FileVersion, Message, MessageFile};
 pub use pipeline::{BatchPipeline, GroupResults};
 pub use retry::{Attempt, AttemptOutcome};
-pub use signing::{BatchRequest, Signature, UnverifiedReply};
+pub use signing::{Signature, UnverifiedReply};
 pub use tls::create_tls_config;
+pub use upload_window::UploadWindow;
 
 use endpoints::EndpointPool;
 
@@ -67,6 +71,7 @@ pub struct Client {
     token_hash: TokenHash,
     timeout: Duration,
     avoided_endpoint: Option<usize>,
+    first_endpoint: Option<usize>,
     annotations: Attributes,
     expects_hss_key: bool,
     stall_handler: Option<Arc<dyn Fn() + Send + Sync>>,
@@ -85,6 +90,7 @@ impl Client {
             token_hash,
             timeout: Duration::from_millis(config.timeout_ms),
             avoided_endpoint: None,
+            first_endpoint: None,
             annotations: Attributes::default(),
             expects_hss_key: false,
             stall_handler: None,
@@ -127,6 +133,11 @@ impl Client {
             avoided_endpoint: (self.pool.get_endpoint_count() > 1).then_some(index),
             ..self.clone()
         }
+    }
+
+    /// Returns a client whose calls make their first attempt at `endpoints[index]`, if that is ready.
+    fn with_first_endpoint(self, index: usize) -> Self {
+        Self { first_endpoint: Some(index), ..self }
     }
 
     /// Returns a client that calls `handler` whenever one of its calls starts another attempt because

@@ -1,80 +1,193 @@
-//! Signs any number of messages in concurrent batches, in order and in bounded memory.
+//! Signs any number of messages in concurrent batches on all signers, in order and in bounded memory.
 
 use std::collections::VecDeque;
+use std::time::Instant;
 
+use leafsign_protocol::Attributes;
 use leafsign_protocol::limits::MAX_BATCH_COUNT;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::task::JoinSet;
 
-use crate::{BatchRequest, Client, Error, Signature};
+use crate::batch::LastSignatureTime;
+use crate::{BatchRequest, Client, Error, Signature, UploadWindow};
 
 /// A full batch would delay the first results, and leave too few batches to spread over the signers.
 const MAX_GROUP_COUNT: usize = MAX_BATCH_COUNT / 4;
 /// A longer message is sent by itself, without Base64.
 const MAX_GROUP_LEN: usize = 512 << 10;
-const MAX_RUNNING_GROUP_COUNT: usize = 16;
-/// A further group starts only below this, so that long messages do not slow each other on the link.
-const MAX_RUNNING_LEN: usize = 2 << 20;
+/// The requests that an endpoint may hold before it has shown its rate.
+const MIN_ENDPOINT_COUNT: u64 = 2 * MAX_GROUP_COUNT as u64;
+/// The same for the message bytes on this client's link.
+const MIN_RUNNING_LEN: u64 = 2 << 20;
+/// The requests without a taken result are at most this many plus the taken ones, so a caller who
+/// stops early has spent few leaves.
+const MIN_PENDING_COUNT: usize = 4_000;
+/// About 200 MB of a default key's signatures, which wait if an earlier group is slow.
+const MAX_PENDING_COUNT: usize = 64_000;
 
 /// The outcomes of consecutive requests.
 pub type GroupResults = Vec<Result<Signature, Error>>;
 
 /// A queue of requests for one key. Dropping it cancels the running calls, which may spend their leaves.
+///
+/// Each endpoint holds as many requests as it has recently answered, so every signer stays busy, and
+/// a slow or distant one gets few.
 pub struct BatchPipeline {
     key: String,
-    open_group: Vec<BatchRequest>,
-    open_len: usize,
-    /// Each group's task and the length of its messages, oldest first.
-    running_groups: VecDeque<(AbortOnDropHandle<GroupResults>, usize)>,
+    open_group: Group,
+    /// Complete groups that no window has admitted yet, each with the client that sends it.
+    queued_groups: VecDeque<(Group, Client)>,
+    running_groups: JoinSet<FinishedGroup>,
+    /// One per started group, from `first_group_index`; `None` while it runs.
+    results: VecDeque<Option<GroupResults>>,
+    first_group_index: usize,
+    pending_count: usize,
+    taken_count: usize,
+    /// The index of each endpoint in use, nearest first, with its window of requests.
+    endpoint_windows: Vec<(usize, UploadWindow)>,
+    link_window: UploadWindow,
+    last_signature_time: LastSignatureTime,
+}
+
+#[derive(Default)]
+struct Group {
+    requests: Vec<BatchRequest>,
+    annotations: Vec<Attributes>,
+    /// Of all messages.
+    len: usize,
+}
+
+struct FinishedGroup {
+    group_index: usize,
+    window_index: usize,
+    len: usize,
+    results: GroupResults,
 }
 
 impl BatchPipeline {
-    pub fn new(key: impl Into<String>) -> Self {
-        let running_groups = VecDeque::new();
-        Self { key: key.into(), open_group: Vec::new(), open_len: 0, running_groups }
+    /// The calls start at the `endpoint_indexes` of the client file, and fail over to any endpoint.
+    pub fn new(key: impl Into<String>, endpoint_indexes: impl IntoIterator<Item = usize>) -> Self {
+        let create_window = |index| (index, UploadWindow::new(MIN_ENDPOINT_COUNT));
+        let endpoint_windows = Vec::from_iter(endpoint_indexes.into_iter().map(create_window));
+        assert!(!endpoint_windows.is_empty(), "endpoint_indexes is empty");
+        Self {
+            key: key.into(),
+            open_group: Group::default(),
+            queued_groups: VecDeque::new(),
+            running_groups: JoinSet::new(),
+            results: VecDeque::new(),
+            first_group_index: 0,
+            pending_count: 0,
+            taken_count: 0,
+            endpoint_windows,
+            link_window: UploadWindow::new(MIN_RUNNING_LEN),
+            last_signature_time: LastSignatureTime::default(),
+        }
     }
 
     /// Returns whether the caller should take results before it pushes another request.
     pub fn is_full(&self) -> bool {
-        let running_len: usize = self.running_groups.iter().map(|(_, len)| len).sum();
-        self.running_groups.len() >= MAX_RUNNING_GROUP_COUNT || running_len >= MAX_RUNNING_LEN
+        let max_count = MAX_PENDING_COUNT.min(MIN_PENDING_COUNT + self.taken_count);
+        !self.queued_groups.is_empty() || self.pending_count >= max_count
     }
 
-    /// Adds `request`, and sends each complete group with `client`.
-    pub fn push(&mut self, client: &Client, request: BatchRequest) {
-        if self.open_len + request.message.len() > MAX_GROUP_LEN {
+    /// Returns whether a pushed request waits for [`Self::flush`].
+    pub fn has_unsent_requests(&self) -> bool {
+        !self.open_group.requests.is_empty()
+    }
+
+    /// Adds `request` with the `annotations` for its audit record, and sends each complete group with `client`.
+    pub fn push(&mut self, client: &Client, request: BatchRequest, annotations: Attributes) {
+        if self.open_group.len + request.message.len() > MAX_GROUP_LEN {
             self.flush(client);
         }
-        self.open_len += request.message.len();
-        self.open_group.push(request);
-        if self.open_group.len() == MAX_GROUP_COUNT || self.open_len >= MAX_GROUP_LEN {
+        let group = &mut self.open_group;
+        group.len += request.message.len();
+        group.requests.push(request);
+        group.annotations.push(annotations);
+        self.pending_count += 1;
+        if group.requests.len() == MAX_GROUP_COUNT || group.len >= MAX_GROUP_LEN {
             self.flush(client);
         }
     }
 
-    /// Sends the requests that are not sent yet.
+    /// Completes the open group.
     pub fn flush(&mut self, client: &Client) {
-        if self.open_group.is_empty() {
-            return;
+        if self.has_unsent_requests() {
+            self.queued_groups.push_back((std::mem::take(&mut self.open_group), client.clone()));
+            self.start_groups();
         }
-        let (client, key) = (client.clone(), self.key.clone());
-        let requests = std::mem::take(&mut self.open_group);
-        let task = tokio::spawn(async move {
-            if let [BatchRequest { request_id, message }] = &requests[..] {
-                return vec![client.sign(&key, request_id.as_deref(), message.clone()).await];
-            }
-            let reply = client.sign_batch(&key, &requests).await;
-            reply.unwrap_or_else(|error| vec![Err(error); requests.len()])
-        });
-        let len = std::mem::take(&mut self.open_len);
-        self.running_groups.push_back((AbortOnDropHandle::new(task), len));
     }
 
-    /// Returns the verified results of the oldest group, or `None` if no group is running. A
-    /// cancelled call loses no result.
+    /// Waits for the end of any group, and returns the verified results that are next in order, which
+    /// may be none. Returns `None` if no group is running. A cancelled call loses no result.
     pub async fn take_results(&mut self) -> Option<GroupResults> {
-        let (task, _) = self.running_groups.front_mut()?;
-        let results = task.await.expect("signing neither panics nor is aborted");
-        self.running_groups.pop_front();
+        let finished = self.running_groups.join_next().await?;
+        let FinishedGroup { group_index, window_index, len, results } =
+            finished.expect("signing neither panics nor is aborted");
+        let (now, is_successful) = (Instant::now(), results.iter().any(Result::is_ok));
+        self.endpoint_windows[window_index].1.finish(now, results.len() as u64, is_successful);
+        self.link_window.finish(now, len as u64, is_successful);
+        self.results[group_index - self.first_group_index] = Some(results);
+        self.start_groups();
+
+        let mut results = Vec::new();
+        while let Some(group_results) = self.results.pop_front_if(|results| results.is_some()) {
+            results.extend(group_results.into_iter().flatten());
+            self.first_group_index += 1;
+        }
+        self.pending_count -= results.len();
+        self.taken_count += results.len();
         Some(results)
+    }
+
+    fn start_groups(&mut self) {
+        let now = Instant::now();
+        while let Some((group, _)) = self.queued_groups.front() {
+            let (count, len) = (group.requests.len() as u64, group.len);
+            if !self.link_window.try_start(now, len as u64) {
+                return;
+            }
+            let mut windows = self.endpoint_windows.iter_mut();
+            let Some(window_index) = windows.position(|(_, window)| window.try_start(now, count))
+            else {
+                return self.link_window.finish(now, len as u64, false);
+            };
+            let (group, client) = self.queued_groups.pop_front().expect("it has a front");
+            let client = client.with_first_endpoint(self.endpoint_windows[window_index].0);
+            let (key, last_signature_time) = (self.key.clone(), self.last_signature_time.clone());
+            let group_index = self.first_group_index + self.results.len();
+            self.results.push_back(None);
+            self.running_groups.spawn(async move {
+                let results = group.sign(client, &key, &last_signature_time).await;
+                FinishedGroup { group_index, window_index, len, results }
+            });
+        }
+    }
+}
+
+impl Group {
+    async fn sign(
+        self,
+        client: Client,
+        key: &str,
+        last_signature_time: &LastSignatureTime,
+    ) -> GroupResults {
+        if let [BatchRequest { request_id, message }] = &self.requests[..]
+            && self.len > MAX_GROUP_LEN
+        {
+            let sign_message = async {
+                let client =
+                    client.with_annotations(client.annotations.merge(&self.annotations[0]))?;
+                client.sign(key, request_id.as_deref(), message.clone()).await
+            };
+            return vec![sign_message.await];
+        }
+        let reply = client.sign_and_verify_batch(
+            key,
+            &self.requests,
+            &self.annotations,
+            last_signature_time,
+        );
+        reply.await.unwrap_or_else(|error| vec![Err(error); self.requests.len()])
     }
 }

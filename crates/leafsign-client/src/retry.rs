@@ -96,6 +96,7 @@ impl Client {
             extra_time,
             max_processing_time: request.max_processing_time,
             avoided_endpoint: self.avoided_endpoint,
+            first_endpoint: self.first_endpoint,
         };
         let mut call = RunningCall::new(pool, options, decode_reply);
         let mut replies = FuturesUnordered::new();

@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+mod batch_reply;
 mod c_array;
 mod key_info;
 mod private_key;
@@ -11,6 +12,10 @@ use leafsign_lms::{HssPublicKey, LmsPublicKey, VerifyError, encode_hss_public_ke
 use serde::Deserialize;
 use utoipa::ToSchema;
 
+pub use crate::batch_reply::{
+    BATCH_REPLY_MAGIC, BATCH_REPLY_TYPE, BatchReplyError, BatchResult, decode_batch_reply,
+    encode_batch_reply,
+};
 pub use crate::c_array::format_c_array;
 pub use crate::key_info::{HSS_ALGORITHM, create_key_info, unwrap_key_info};
 use crate::key_info::{decode_key_info, encode_key_info};

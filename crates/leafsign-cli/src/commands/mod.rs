@@ -6,6 +6,7 @@ mod certificate;
 mod key;
 mod login;
 mod sign;
+mod sign_batch;
 mod team;
 mod token;
 mod verify;
@@ -20,6 +21,8 @@ use crate::connection::run_with_client;
 pub enum ClientCommand {
     /// Sign files, and verify the signatures
     Sign(sign::Args),
+    /// Sign any number of messages, from JSON Lines to JSON Lines, on all signers
+    SignBatch(sign_batch::Args),
     /// Verify a signature offline
     Verify(verify::Args),
     /// Create X.509 certificates and certificate requests
@@ -51,6 +54,7 @@ impl ClientCommand {
     pub fn run(self, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
         match self {
             Self::Sign(args) => sign::run(args, options),
+            Self::SignBatch(args) => sign_batch::run(args, options),
             Self::Verify(args) => verify::run(args, options),
             Self::Certificate(action) => run_with_client(options, async |client| {
                 certificate::run(&client, action, options).await

@@ -37,6 +37,8 @@ pub struct CallOptions {
     pub max_processing_time: Duration,
     /// The first attempt goes to another endpoint.
     pub avoided_endpoint: Option<usize>,
+    /// The first attempt goes to this endpoint, if it is ready.
+    pub first_endpoint: Option<usize>,
 }
 
 /// The state of one call. An attempt that times out keeps running beside the next one.
@@ -254,6 +256,12 @@ impl RetryPolicy {
         let list_attempts =
             |index| call.attempts.iter().filter(move |attempt| attempt.endpoint_index == index);
         let is_first = call.attempts.is_empty();
+        if let Some(index) = call.options.first_endpoint
+            && is_first
+            && self.healths[index].status == Status::Ready
+        {
+            return Some(index);
+        }
         let selection = Selection {
             started_at: call.started_at,
             sticky_index: self.selector.get_sticky_index(now).filter(|_| call.is_small()),

@@ -88,6 +88,12 @@ pub(super) fn prefers_json(headers: &HeaderMap) -> bool {
     json.is_some_and(|(weight, _)| weight > 0.0) && json > raw.or(any)
 }
 
+/// Whether `Accept` lists `media_type` without a weight.
+pub(super) fn accepts_type(headers: &HeaderMap, media_type: &str) -> bool {
+    let mut ranges = headers.get_all(ACCEPT).iter().flat_map(split_list);
+    ranges.any(|range| range.eq_ignore_ascii_case(media_type))
+}
+
 pub(super) fn find_request_id(headers: &HeaderMap) -> ApiResult<Option<&str>> {
     let Some(value) = find_single_header(headers, "idempotency-key")? else { return Ok(None) };
     check_id_text(&String::from_utf8_lossy(value))?;

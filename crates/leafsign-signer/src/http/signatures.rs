@@ -10,7 +10,10 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD as BASE64;
-use leafsign_formats::{FormatError, convert_signature_to_lms};
+use leafsign_formats::{
+    BATCH_REPLY_TYPE, BatchResult, FormatError, convert_signature_to_lms, encode_batch_reply,
+};
+use leafsign_lms::{HssPublicKey, HssSignature};
 use leafsign_protocol::http::{
     INCLUDE_PUBLIC_KEY_HEADER, Problem, SignBatchBody, SignBatchItem, SignBatchReply,
     SignBatchResult, SignatureBody,
@@ -28,7 +31,8 @@ use super::api::Api;
 use super::body::{check_len, parse_json, receive_bytes, receive_message, reserve_memory};
 use super::extract::{Caller, Path, Query};
 use super::headers::{
-    find_annotations, find_content_digest, find_expected_key, find_request_id, prefers_json,
+    accepts_type, find_annotations, find_content_digest, find_expected_key, find_request_id,
+    prefers_json,
 };
 use super::keys::fetch_key;
 use super::openapi::Binary;
@@ -176,7 +180,11 @@ impl SignCall {
         SignQuery,
     ),
     request_body = SignBatchBody,
-    responses((status = OK, description = "One result per request, in order", body = SignBatchReply), ApiError)
+    responses(
+        (status = OK, description = "One result per request, in order. `Accept: application/vnd.leafsign.batch` selects a binary form, which the manual defines",
+            body = SignBatchReply),
+        ApiError,
+    )
 )]
 async fn sign_batch(
     mut caller: Caller,
@@ -212,28 +220,53 @@ async fn sign_batch(
     if let Some(problem) = find_shared_problem(&signatures) {
         return Err(problem.clone().into());
     }
-    let signed_lens = signatures.iter().flatten().map(|signature| signature.bytes.len());
-    let reply_len = signed_lens.map(|len| len.div_ceil(3) * 4 + RESULT_OVERHEAD_BYTES).sum();
-    let reply = caller
-        .run_closure(reply_len, move || {
-            let mut signatures = signatures.into_iter();
-            let results = checks.into_iter().map(|check| {
-                match check.and_then(|()| signatures.next().expect("each valid item has a result"))
-                {
-                    Ok(signature) => SignBatchResult::Signed(convert_to_json(signature)),
-                    Err(ApiError(error)) => SignBatchResult::Failed { error },
-                }
-            });
-            let mut reply = Vec::with_capacity(reply_len);
-            serde_json::to_writer(&mut reply, &SignBatchReply { results: results.collect() })
-                .expect("a reply has a JSON encoding");
-            reply
-        })
-        .await;
+    let signed_len = signatures.iter().flatten().map(|signature| signature.bytes.len()).sum();
+    let mut signatures = signatures.into_iter();
+    let results = Vec::from_iter(checks.into_iter().map(|check| {
+        check.and_then(|()| signatures.next().expect("each valid item has a result"))
+    }));
+    let is_binary = accepts_type(&head.headers, BATCH_REPLY_TYPE);
+    let encode_reply = if is_binary { encode_binary_reply } else { encode_json_reply };
+    let reply = caller.run_closure(signed_len, move || encode_reply(results)).await;
     reservation.grow_to(reply.capacity() as u64)?;
+    let content_type = if is_binary { BATCH_REPLY_TYPE } else { "application/json" };
     // The connection holds the reservation until the client has read the reply.
-    Ok(([(CONTENT_TYPE, "application/json")], Extension(Arc::new(reservation)), reply)
-        .into_response())
+    Ok(([(CONTENT_TYPE, content_type)], Extension(Arc::new(reservation)), reply).into_response())
+}
+
+fn encode_json_reply(results: Vec<ApiResult<Signature>>) -> Vec<u8> {
+    let signed_lens = results.iter().flatten().map(|signature| signature.bytes.len());
+    let reply_len = signed_lens.map(|len| len.div_ceil(3) * 4 + RESULT_OVERHEAD_BYTES).sum();
+    let results = results.into_iter().map(|result| match result {
+        Ok(signature) => SignBatchResult::Signed(convert_to_json(signature)),
+        Err(ApiError(error)) => SignBatchResult::Failed { error },
+    });
+    let mut reply = Vec::with_capacity(reply_len);
+    serde_json::to_writer(&mut reply, &SignBatchReply { results: results.collect() })
+        .expect("a reply has a JSON encoding");
+    reply
+}
+
+fn encode_binary_reply(results: Vec<ApiResult<Signature>>) -> Vec<u8> {
+    let encode_problem =
+        |ApiError(problem)| serde_json::to_vec(&problem).expect("a problem has a JSON encoding");
+    let results = Vec::from_iter(results.into_iter().map(|result| result.map_err(encode_problem)));
+    encode_batch_reply(&Vec::from_iter(results.iter().map(|result| match result {
+        Ok(Signature { bytes, leaf_index, is_replayed, hss_public_key }) => {
+            // A bare LMS signature has no prefix, and does not parse.
+            let signature = HssPublicKey::parse(hss_public_key)
+                .and_then(|key| HssSignature::parse(&key, bytes));
+            let suffix = signature.map_or(&bytes[..], |it| it.bottom().signature.as_bytes());
+            let prefix = &bytes[..bytes.len() - suffix.len()];
+            BatchResult::Signed {
+                prefix,
+                suffix,
+                leaf_index: *leaf_index,
+                is_replayed: *is_replayed,
+            }
+        }
+        Err(problem) => BatchResult::Failed(problem),
+    })))
 }
 
 fn parse_batch(

@@ -51,6 +51,7 @@ mod revocations;
 mod roles;
 mod rolling_upgrade;
 mod sectors;
+mod sign_batch;
 mod signer_instances;
 mod signing;
 mod signing_fixture;

@@ -1,4 +1,4 @@
-//! Bounds a command's concurrent uploads by what its link has recently carried.
+//! Bounds concurrent uploads by what a link or a signer has recently carried.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 /// About the time that each of several concurrent uploads takes.
 const PERIOD: Duration = Duration::from_secs(1);
 
-/// Admits as many bytes as were uploaded in the last [`PERIOD`], and always one upload.
+/// Admits as many bytes as were uploaded in the last [`PERIOD`], and always one upload. The unit may
+/// also be requests.
 ///
 /// Further uploads would finish no sooner. They would slow each other below the signer's minimum
 /// rate, and wait for each other's space in its spool.
