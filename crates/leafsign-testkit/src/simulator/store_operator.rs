@@ -1,5 +1,7 @@
 //! What the operator does about the stores: refills, moves, and the configuration for a restore.
 
+use std::sync::Arc;
+
 use leafsign_ledger::consensus::is_majority;
 use leafsign_ledger::reservations::{Content, ObjectName, Record, compute_store_ids};
 use leafsign_protocol::operator::{
@@ -179,9 +181,23 @@ impl World {
                     && get_revision(other) >= get_revision(record)
             })
         };
-        let latest = records.iter().max_by_key(|record| {
-            (get_revision(record), !is_successor_retired(record), record.successor_urls.is_some())
-        });
+        // A move that has retired only a minority has not left its stores.
+        let is_retirement_unfinished = |record: &&Arc<Record>| {
+            let kept = records.iter().filter(|other| {
+                record.store_ids.contains(&other.store_id)
+                    && (other.successor_urls.is_none()
+                        || get_revision(other) < get_revision(record))
+            });
+            record.successor_urls.is_some() && is_majority(kept.count(), record.store_ids.len())
+        };
+        let latest =
+            records.iter().filter(|it| !is_retirement_unfinished(it)).max_by_key(|record| {
+                (
+                    get_revision(record),
+                    !is_successor_retired(record),
+                    record.successor_urls.is_some(),
+                )
+            });
         let revision = latest.map(|record| get_revision(record));
         let ids = latest.map(|record| {
             record.successor_urls.as_deref().map_or(record.store_ids.clone(), compute_store_ids)

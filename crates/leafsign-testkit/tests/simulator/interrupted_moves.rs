@@ -2,7 +2,9 @@
 
 use leafsign_ledger::reservations::ObjectName;
 use leafsign_protocol::operator::{OperatorError, RecoveryPlan, RestoreRequest, StoresAssertion};
-use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, Settings, World, run_scenario};
+use leafsign_testkit::simulator::{
+    Fault, MAIN_KEY, NodeId, Settings, StoreDegradation, World, run_scenario,
+};
 
 use crate::script::*;
 
@@ -197,5 +199,30 @@ fn restores_during_a_move_to_one_of_the_old_stores() {
         assert!(world.run_until(3000, |world| count_steps(world, "move.Filling") > fill_count)?);
         refuse_writes(world, vec![0], 500);
         restore_and_sign(world, 1)
+    });
+}
+
+/// The next move starts before store 5 is filled, and retires only store 3.
+#[test]
+fn restores_on_a_set_with_a_placeholder_and_one_retired_record() {
+    let refuse_record_writes_in = |world: &mut World, store_indexes, duration_ms| {
+        let until_ms = world.now_ms + duration_ms;
+        let degradation =
+            StoreDegradation { refuses_record_writes: true, until_ms, ..Default::default() };
+        world.inject_fault(Fault::DegradeStores { store_indexes, degradation });
+    };
+    let count_steps = |world: &World, step: &str| world.get_counters().get(step).copied();
+    assert_passes(&create_settings(), |world| {
+        world.inject_fault(Fault::MoveStores(DESTINATION));
+        assert!(world.run_until(3000, |world| count_steps(world, "move.Retiring") == Some(1))?);
+        refuse_record_writes_in(world, vec![5], FAULT_DURATION_MS);
+        keep_signing(world, 5000)?;
+        refuse_record_writes_in(world, vec![4], FAULT_DURATION_MS);
+        world.inject_fault(Fault::MoveStores(0));
+        assert!(world.run_until(3000, |world| count_steps(world, "move.Retiring") == Some(2))?);
+        world.run_for(500)?;
+        replace_disks(world, DESTINATION, 0)?;
+        refuse_record_writes_in(world, vec![4, 5], 0);
+        restore_and_sign(world, DESTINATION)
     });
 }

@@ -62,11 +62,17 @@ impl<'a, F: Fn(&ObjectAddress) -> Option<&'a Content>> Inheritance<'a, F> {
         let (set_number, sources) =
             retired.chain(filled).max_by_key(|(set_number, _)| *set_number)?;
         let latest = sources.iter().max_by_key(|record| record.owner)?;
+        // The next move can start before the last store is filled. It has no effect before it retires a majority.
+        let filled =
+            records.iter().filter(|it| (it.set_number, &it.store_ids) == (set_number, store_ids));
+        let retired_count = filled.clone().filter(|it| it.successor_urls.is_some()).count();
+        let is_live = self.set.is_majority(filled.count()) && !self.set.is_majority(retired_count);
         // A store of another generation shows nothing either: it can have gone back.
         let is_usable = |record: &&Arc<Record>| {
             record.owner.get_generation() == latest.owner.get_generation()
                 && (record.set_number < set_number
-                    || (record.set_number == set_number && self.is_valid(record)))
+                    || (record.set_number == set_number
+                        && (self.is_valid(record) || (is_live && record.store_ids == *store_ids))))
         };
         let mut inherited = Record {
             store_ids: store_ids.clone(),
