@@ -1,9 +1,10 @@
 //! Routes the events of the verification of the archive's unanchored prefix.
 
 use leafsign_protocol::operator::{ArchiveVerification, OperatorError, OperatorReply};
-use leafsign_protocol::{Address, Priority, Refusal, Slot};
+use leafsign_protocol::{Address, Mark, Priority, Refusal, Slot};
 
 use super::maintenance::{PrefixEvent, PrefixRequest, PrefixVerification, PrefixView};
+use super::marks::MarkLookupResult;
 use super::messages::{PeerMessage, Request};
 use super::requests::Proposer;
 use super::{Action, Replica};
@@ -16,12 +17,23 @@ impl Replica {
     pub(super) fn poll_prefix(&mut self, actions: &mut Vec<Action>) {
         let (now, is_replicating) = (self.now.monotonic, self.is_replicating());
         let Some(summary) = self.summary.prefix.as_ref().filter(|_| is_replicating) else { return };
+        let peers = Vec::from_iter(self.peers.list_answering(now).map(|peer| {
+            // A history that a restore has replaced can have another prefix.
+            let has_same_history = |mark: Mark| {
+                mark.epoch() == self.summary.header.epoch
+                    || self.marks.classify(self.raft.get_log(), &mark)
+                        == MarkLookupResult::Contained
+            };
+            let report = peer.find_prefix_report();
+            (
+                peer.get_slot(),
+                report.filter(|_| peer.get_status().applied.is_some_and(has_same_history)),
+            )
+        }));
         let view = PrefixView {
             anchor: summary.anchor,
             can_agree: self.summary.header.has_version_5(),
-            peers: (self.peers.list_answering(now))
-                .map(|peer| (peer.get_slot(), peer.find_prefix_report()))
-                .collect(),
+            peers,
             replica_count: self.config.replica_count,
         };
         let entropy = self.now.entropy;
