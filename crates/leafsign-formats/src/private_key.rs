@@ -10,7 +10,7 @@ const HASH_SIGS_LEN: usize = 8 + 8 + 32 + 16;
 const HASH_SIGS_DERIVED_LEN: usize = HASH_SIGS_LEN - 16;
 /// Marks an unused level. It overwrites the whole file after the last signature.
 const HASH_SIGS_FILLER: u8 = 0xff;
-/// Replaces the count of remaining signatures in the files that hold every level.
+/// Follows the level count in the files of version 2.
 const PYHSSLMS_MARKER: u32 = 0x1111_1111;
 const MAX_HSS_LEVEL_COUNT: u32 = 8;
 
@@ -36,6 +36,11 @@ pub enum PrivateKeyError {
          SECRET_METHOD 0 or 1, which is unsupported"
     )]
     HashSigsSecretMethod,
+    #[error(
+        "the file is from pyhsslms 1, which is unsupported: its one-time keys do not follow RFC 8554, \
+         Appendix A"
+    )]
+    PyhsslmsVersion1,
     #[error("the key has {0} levels, but leafsign supports only 1 or 2")]
     LevelCount(usize),
     #[error("the key's parameters are unsupported, or the file has another format: {0}")]
@@ -79,7 +84,7 @@ impl PrivateKey {
         Self::new(params, top_secret, first_unused_leaf)
     }
 
-    /// Reads the `.prv` file of pyhsslms 1 or 2, or the serialization of its `LmsPrivateKey`.
+    /// Reads the `.prv` file of pyhsslms 2, or the serialization of its `LmsPrivateKey`.
     ///
     /// pyhsslms certifies a random lower tree as soon as it creates one, so a top leaf that it has
     /// reached counts as used, with all its lower leaves.
@@ -97,12 +102,8 @@ impl PrivateKey {
                 reader.check_end()?;
                 (top, lower_params)
             }
-            // Version 1 stores only the top tree, whose parameters all levels have.
-            1 | 2 => {
-                let top = parse_tree(reader.0)?;
-                let lower_params = (level_count == 2).then_some(top.secret.params());
-                (top, lower_params)
-            }
+            // Version 1 has a count in place of the marker, and then only the top tree.
+            1 | 2 => return parse_tree(reader.0).and(Err(PrivateKeyError::PyhsslmsVersion1)),
             3..=MAX_HSS_LEVEL_COUNT => {
                 return Err(PrivateKeyError::LevelCount(level_count as usize));
             }
@@ -266,10 +267,6 @@ mod tests {
         assert_eq!(summarize_key(key), ("h5w1/h10w2".into(), 3 << 10));
         let tree = create_tree(TreeParams::new(HashFamily::Shake256, 5, 8).unwrap(), 3);
         assert_eq!(summarize_key(PrivateKey::from_pyhsslms(&tree)), ("h5w8".into(), 3));
-        for (level_count, expected) in [(1, ("h5w8".into(), 3)), (2, ("h5w8/h5w8".into(), 96))] {
-            let version_1 = [&[0, 0, 0, level_count, 0, 0, 0, 29], &tree[..]].concat();
-            assert_eq!(summarize_key(PrivateKey::from_pyhsslms(&version_1)), expected);
-        }
     }
 
     #[test]
@@ -284,6 +281,8 @@ mod tests {
             get_error(&[&[0, 0, 0, 3], &valid[4..]].concat()),
             PrivateKeyError::LevelCount(3)
         );
+        let version_1 = [&[0, 0, 0, 2, 0, 0, 0, 29], &valid[12..64]].concat();
+        assert_eq!(get_error(&version_1), PrivateKeyError::PyhsslmsVersion1);
         assert_eq!(get_error(&create_pyhsslms_file(32, 31)), PrivateKeyError::Exhausted);
         assert!(matches!(get_error(&create_pyhsslms_file(2, 2)), PrivateKeyError::State(_)));
     }
