@@ -5,7 +5,7 @@ use std::io::{BufRead, Read, Write};
 
 use anyhow::{Context, bail, ensure};
 use leafsign_protocol::KeyLeafIndex;
-use leafsign_protocol::audit::{AuditHead, AuditRecord};
+use leafsign_protocol::audit::{AuditGap, AuditHead, AuditPage, AuditRecord};
 use rangemap::RangeInclusiveSet;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,7 @@ pub struct ExportWriter<W> {
     writer: W,
     head: AuditHead,
     expected_head: AuditHead,
+    gaps: Vec<AuditGap>,
 }
 
 /// Records with their lines. Pages are formatted side by side, and written in order.
@@ -33,6 +34,7 @@ pub struct FormattedRecords {
     text: Vec<u8>,
     /// The offset in `text` after each record's line.
     end_offsets: Vec<usize>,
+    gap: Option<AuditGap>,
 }
 
 /// Hashes that the verifier obtained independently of the file.
@@ -64,8 +66,15 @@ struct HeadLine {
     version: u32,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct GapLine {
+    gap: AuditGap,
+}
+
 enum Line {
     Blank,
+    Gap(GapLine),
     Record(AuditRecord),
     Head(HeadLine),
 }
@@ -78,14 +87,14 @@ struct SpentLeaves {
 }
 
 impl FormattedRecords {
-    pub fn new(records: Vec<AuditRecord>) -> Self {
+    pub fn new(AuditPage { records, gap, .. }: AuditPage) -> Self {
         let mut text = Vec::new();
         let append_record = |record| {
             append_line(&mut text, record);
             text.len()
         };
         let end_offsets = records.iter().map(append_record).collect();
-        Self { records, text, end_offsets }
+        Self { records, text, end_offsets, gap }
     }
 }
 
@@ -96,7 +105,11 @@ fn append_line(text: &mut Vec<u8>, value: &impl Serialize) {
 
 impl<W: Write> ExportWriter<W> {
     pub fn new(writer: W, expected_head: AuditHead) -> Self {
-        Self { writer, head: AuditHead::default(), expected_head }
+        Self { writer, head: AuditHead::default(), expected_head, gaps: Vec::new() }
+    }
+
+    pub fn list_gaps(&self) -> &[AuditGap] {
+        &self.gaps
     }
 
     pub fn get_record_count(&self) -> u64 {
@@ -117,15 +130,25 @@ impl<W: Write> ExportWriter<W> {
             self.head.append_record(record);
             text_len = end_offset;
         }
-        Ok(self.writer.write_all(&page.text[..text_len])?)
+        self.writer.write_all(&page.text[..text_len])?;
+        if let Some(gap) = page.gap.filter(|_| !self.is_complete()) {
+            let mut line = Vec::new();
+            append_line(&mut line, &GapLine { gap });
+            self.writer.write_all(&line)?;
+            self.gaps.push(gap);
+        }
+        Ok(())
     }
 
     /// Writes the head and returns the writer.
     pub fn write_head(mut self) -> anyhow::Result<W> {
-        check_head(&self.head, &self.expected_head)
-            .context("the ledger's records differ from its head")?;
+        // No records lead to the head past a gap, unless that has only records outside the audit log.
+        if self.gaps.is_empty() {
+            check_head(&self.head, &self.expected_head)
+                .context("the ledger's records differ from its head")?;
+        }
         let mut line = Vec::new();
-        append_line(&mut line, &HeadLine { head: self.head, version: FORMAT_VERSION });
+        append_line(&mut line, &HeadLine { head: self.expected_head, version: FORMAT_VERSION });
         self.writer.write_all(&line)?;
         self.writer.flush()?;
         Ok(self.writer)
@@ -140,6 +163,7 @@ pub fn verify_export(
     let (mut summary, mut spent_leaves) = (ExportSummary::default(), SpentLeaves::default());
     let mut earlier_record_count = (trusted.earlier == Some(summary.head.hash)).then_some(0);
     let (mut stated_head, mut line_number) = (None, 0u64);
+    let mut first_gap = None;
     let mut check_line = |line: &serde_json::Result<Line>| {
         line_number += 1;
         match line {
@@ -148,6 +172,7 @@ pub fn verify_export(
                 bail!("line {line_number} follows the head, which must be the last line")
             }
             Err(error) => bail!("line {line_number} is not an audit record: {error}"),
+            Ok(Line::Gap(GapLine { gap })) => _ = first_gap.get_or_insert((line_number, *gap)),
             Ok(Line::Head(HeadLine { head, version })) => {
                 ensure!(
                     (1..=FORMAT_VERSION).contains(version),
@@ -186,10 +211,16 @@ pub fn verify_export(
             break;
         }
     }
-    check_head(
-        &summary.head,
-        &stated_head.context("the last line is not the ledger's head: the file is truncated")?,
-    )?;
+    let stated_head =
+        stated_head.context("the last line is not the ledger's head: the file is truncated")?;
+    // Anyone can add a gap's line, so it excuses nothing.
+    check_head(&summary.head, &stated_head).map_err(|error| match first_gap {
+        Some((line_number, gap)) => error.context(format!(
+            "no leaf appears twice, but the hash chain cannot be checked: line {line_number} \
+             states the loss of {gap}"
+        )),
+        None => error,
+    })?;
     if trusted.earlier.is_some() {
         summary.trusted_record_count = earlier_record_count
             .context("no prefix of the records has the hash given by --earlier-hash")?;
@@ -226,7 +257,8 @@ fn parse_line(text: &str) -> serde_json::Result<Line> {
         return Ok(Line::Blank);
     }
     let parse_head = |error| serde_json::from_str(text).map(Line::Head).map_err(|_| error);
-    serde_json::from_str(text).map(Line::Record).or_else(parse_head)
+    let parse_gap = |error| serde_json::from_str(text).map(Line::Gap).map_err(|_| error);
+    serde_json::from_str(text).map(Line::Record).or_else(parse_head).or_else(parse_gap)
 }
 
 fn check_head(actual: &AuditHead, expected: &AuditHead) -> anyhow::Result<()> {
@@ -285,7 +317,8 @@ mod tests {
         let mut writer = ExportWriter::new(Vec::new(), head);
         // The last record is later than the head.
         let records = leaves.iter().chain(&[("late", 0)]).map(create_record).collect();
-        writer.write_records(&FormattedRecords::new(records)).unwrap();
+        let page = AuditPage { records, next_cursor: None, head: None, gap: None };
+        writer.write_records(&FormattedRecords::new(page)).unwrap();
         (
             String::from_utf8(writer.write_head().unwrap())
                 .unwrap()

@@ -10,7 +10,7 @@ use leafsign_client::{Client, Error, Message};
 use leafsign_lms::{HssPublicKey, HssSignature, verify_lms};
 use leafsign_pkix::create_signed_attributes;
 use leafsign_protocol::admin::KeyStatus;
-use leafsign_protocol::audit::{AuditQuery, AuditRecord};
+use leafsign_protocol::audit::{AuditGap, AuditPage, AuditQuery, AuditRecord};
 use leafsign_protocol::{KeyLeafIndex, MessageDigest};
 use rayon::prelude::*;
 use tokio::sync::mpsc;
@@ -35,7 +35,8 @@ pub struct SignedLeaf {
 
 /// The records of several queries, oldest first.
 pub struct MergedRecords {
-    searches: Vec<(PagePipeline<VecDeque<AuditRecord>>, VecDeque<AuditRecord>)>,
+    searches: Vec<(PagePipeline<AuditPage>, VecDeque<AuditRecord>)>,
+    gaps: Vec<AuditGap>,
 }
 
 /// The pages of one query. While a task fetches one, other threads decode and convert earlier ones.
@@ -120,7 +121,7 @@ pub fn find_signed_leaf(
 }
 
 impl<T: Send + 'static> PagePipeline<T> {
-    pub fn start(client: &Client, query: AuditQuery, convert: fn(Vec<AuditRecord>) -> T) -> Self {
+    pub fn start(client: &Client, query: AuditQuery, convert: fn(AuditPage) -> T) -> Self {
         let (client, (sender, receiver)) = (client.clone(), mpsc::channel(QUEUED_PAGE_COUNT));
         tokio::spawn(async move {
             let mut pages = client.list_audit_pages(query);
@@ -128,7 +129,7 @@ impl<T: Send + 'static> PagePipeline<T> {
                 && let Some(page) = pages.fetch_encoded_page().await.transpose()
             {
                 let is_error = page.is_err();
-                permit.send(spawn_blocking(move || Ok(convert(page?.decode()?.records))));
+                permit.send(spawn_blocking(move || Ok(convert(page?.decode()?))));
                 if is_error {
                     break;
                 }
@@ -147,21 +148,30 @@ impl<T: Send + 'static> PagePipeline<T> {
 impl MergedRecords {
     pub fn new(client: &Client, queries: Vec<AuditQuery>) -> Self {
         let start_search =
-            |query| (PagePipeline::start(client, query, VecDeque::from), VecDeque::new());
-        Self { searches: queries.into_iter().map(start_search).collect() }
+            |query| (PagePipeline::start(client, query, |page| page), VecDeque::new());
+        Self { searches: queries.into_iter().map(start_search).collect(), gaps: Vec::new() }
+    }
+
+    /// Returns the lost records that the fetched pages have passed, and that may have matched.
+    pub fn list_gaps(&self) -> &[AuditGap] {
+        &self.gaps
     }
 
     /// Returns the next records, or none at the end.
     pub async fn fetch_records(&mut self) -> anyhow::Result<Vec<AuditRecord>> {
         let fetches = self.searches.iter_mut().map(async |(pages, records)| {
+            let mut gaps = Vec::new();
             while records.is_empty()
                 && let Some(page) = pages.receive_page().await?
             {
-                *records = page;
+                *records = page.records.into();
+                gaps.extend(page.gap);
             }
-            anyhow::Ok(())
+            anyhow::Ok(gaps)
         });
-        futures_util::future::try_join_all(fetches).await?;
+        self.gaps.extend(futures_util::future::try_join_all(fetches).await?.concat());
+        self.gaps.sort_unstable_by_key(|gap| gap.offset);
+        self.gaps.dedup();
         self.searches.retain(|(_, records)| !records.is_empty());
         let mut merged = Vec::new();
         // An empty queue sorts first and ends the loop: its next page may hold the oldest record.

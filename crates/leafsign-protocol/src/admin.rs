@@ -150,6 +150,11 @@ impl AdminReply {
         let (keys, is_single_key) = match &mut self {
             Self::Key(status) => (std::slice::from_mut(&mut **status), true),
             Self::Keys(page) => (&mut page.keys[..], false),
+            Self::Audit(AuditPage { gap: Some(gap), .. }) => {
+                return Err(Refusal::InvalidRequest(format!(
+                    "this signer's release cannot report the loss of {gap}; upgrade the signer"
+                )));
+            }
             _ => return Ok(self),
         };
         for key in keys {

@@ -35,12 +35,34 @@ pub struct AuditQuery {
 
 /// One page of a search. A page can be empty although `next_cursor` is set.
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct AuditPage {
     pub records: Vec<AuditRecord>,
     /// Null once the search has reached the end of the log.
     pub next_cursor: Option<u64>,
     /// For admins, the head of the whole log at the time of this page.
     pub head: Option<AuditHead>,
+    /// Lost records that follow this page's, and that may have matched. Absent if there are none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gap: Option<AuditGap>,
+}
+
+/// Records that every replica has lost, and whose loss an operator has accepted.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AuditGap {
+    /// In the archive.
+    pub offset: u64,
+    pub byte_count: u64,
+}
+
+/// The postcard encoding of a page's `next_cursor` and `gap`. Without a gap it has the bytes of an
+/// `Option`, which wire version 5 expects.
+#[derive(Serialize, Deserialize)]
+enum Continuation {
+    End,
+    Next(u64),
+    Gap(AuditGap, Option<u64>),
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Deserialize, ToSchema)]
@@ -90,6 +112,41 @@ pub struct AuditHead {
     #[serde(with = "hex_or_bytes")]
     #[schema(value_type = String)]
     pub hash: [u8; 32],
+}
+
+impl Serialize for AuditPage {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return Self::serialize(self, serializer);
+        }
+        let continuation = match self.gap {
+            Some(gap) => Continuation::Gap(gap, self.next_cursor),
+            None => self.next_cursor.map_or(Continuation::End, Continuation::Next),
+        };
+        (&self.records, continuation, self.head).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for AuditPage {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        let (records, continuation, head) = Deserialize::deserialize(deserializer)?;
+        let (gap, next_cursor) = match continuation {
+            Continuation::End => (None, None),
+            Continuation::Next(cursor) => (None, Some(cursor)),
+            Continuation::Gap(gap, next_cursor) => (Some(gap), next_cursor),
+        };
+        Ok(Self { records, next_cursor, head, gap })
+    }
+}
+
+impl fmt::Display for AuditGap {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { offset, byte_count } = self;
+        write!(formatter, "{byte_count} bytes of records at archive offset {offset}")
+    }
 }
 
 impl AuditRecord {
@@ -280,6 +337,24 @@ mod tests {
         let old_input = [&[0; 32][..], b"\0\x01\x01t\x01k\x01r\x02\x20", &[7; 32]].concat();
         assert_eq!(hashes[0], <[u8; 32]>::from(Sha256::digest(old_input)));
         assert_eq!(std::collections::BTreeSet::from(hashes).len(), hashes.len());
+    }
+
+    #[test]
+    fn page_without_a_gap_keeps_its_encodings() {
+        for next_cursor in [None, Some(300)] {
+            let mut page = AuditPage { records: Vec::new(), next_cursor, head: None, gap: None };
+            assert_eq!(
+                crate::encode(&page),
+                crate::encode(&(&page.records, next_cursor, page.head))
+            );
+            assert!(!serde_json::to_string(&page).unwrap().contains("gap"));
+            for gap in [None, Some(AuditGap { offset: 200, byte_count: 100 })] {
+                page.gap = gap;
+                assert_eq!(crate::decode::<AuditPage>(&crate::encode(&page)).unwrap(), page);
+                let json = serde_json::to_string(&page).unwrap();
+                assert_eq!(serde_json::from_str::<AuditPage>(&json).unwrap(), page);
+            }
+        }
     }
 
     #[test]

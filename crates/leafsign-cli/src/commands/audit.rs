@@ -141,10 +141,16 @@ async fn search_log(
         spawn_blocking(print_page).await??;
         records = fetch_records(record_count).await?;
     }
-    if options.json {
-        print_bytes("\n]}\n")?;
-    } else if record_count == 0 {
-        eprintln!("no record matches");
+    match search.list_gaps() {
+        [] if options.json => print_bytes("\n]}\n")?,
+        gaps if options.json => print_bytes(format!("\n], \"gaps\": {}}}\n", json!(gaps)))?,
+        [] if record_count == 0 => eprintln!("no record matches"),
+        _ => {}
+    }
+    for gap in search.list_gaps() {
+        eprintln!(
+            "warning: the result may be incomplete: an operator has accepted the loss of {gap}"
+        );
     }
     if record_count == 0 && is_sha256_only {
         eprintln!(
@@ -203,6 +209,11 @@ async fn write_export(client: &Client, file: OutputFile, head: AuditHead) -> any
         {
             writer.write_records(&page)?;
             progress_bar.set_position(writer.get_record_count());
+        }
+        for gap in writer.list_gaps() {
+            eprintln!(
+                "warning: the export is incomplete: an operator has accepted the loss of {gap}"
+            );
         }
         writer.write_head()?.commit()
     };

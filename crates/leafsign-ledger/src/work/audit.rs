@@ -1,9 +1,9 @@
 //! Audit searches. They read the archive beside the state machine, so they never delay signing.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use leafsign_protocol::admin::AdminReply;
-use leafsign_protocol::audit::{AuditPage, AuditQuery, AuditRecord, CredentialId};
+use leafsign_protocol::audit::{AuditGap, AuditPage, AuditQuery, AuditRecord, CredentialId};
 use leafsign_protocol::limits::{DEFAULT_AUDIT_PAGE_ITEM_COUNT, MAX_AUDIT_PAGE_ITEM_COUNT};
 use leafsign_protocol::{Refusal, TeamId, TokenHash};
 
@@ -38,29 +38,62 @@ impl Snapshot {
             return Err(StorageError::Corrupt { file: "the archive".into(), detail });
         }
         let head = (team_id == ADMIN_TEAM_ID).then_some(self.state.audit_head);
-        let mut page = AuditPage { records: Vec::new(), next_cursor: None, head };
+        let mut page = AuditPage { records: Vec::new(), next_cursor: None, head, gap: None };
+        let Some(filter) = filter else { return Ok(Ok(AdminReply::Audit(page))) };
         let limit = query
             .limit
             .unwrap_or(DEFAULT_AUDIT_PAGE_ITEM_COUNT)
             .clamp(1, MAX_AUDIT_PAGE_ITEM_COUNT);
-        let mut byte_count = 0;
+        let mut range = query.cursor.unwrap_or(0)..self.archive_len;
+        // A page ends at the first accepted loss that may have matched, and the next starts after it.
+        (page.records, page.next_cursor) = loop {
+            match self.read_records(archive, &filter, range.clone(), limit as usize) {
+                Err(StorageError::DamagedRecord { offset, .. })
+                    if range.contains(&offset)
+                        && let Some(gap) = self.find_accepted_gap(archive, offset) =>
+                {
+                    (range.end, page.gap) = (offset, Some(gap));
+                }
+                result => break result?,
+            }
+        };
+        page.gap = page.gap.filter(|_| page.next_cursor.is_none());
+        if let Some(gap) = page.gap {
+            page.next_cursor =
+                Some(gap.offset + gap.byte_count).filter(|it| *it < self.archive_len);
+        }
+        Ok(Ok(AdminReply::Audit(page)))
+    }
+
+    /// Returns the first matches in `range`, and the start of the range that is left.
+    fn read_records(
+        &self,
+        archive: &ArchiveReader,
+        filter: &SearchFilter,
+        range: Range<u64>,
+        limit: usize,
+    ) -> Result<(Vec<AuditRecord>, Option<u64>), StorageError> {
+        let (mut records, mut byte_count) = (Vec::new(), 0);
         let mut add_record = |record: Record<'_>| {
             let Some(record) = self.state.convert_to_audit_record(record) else {
                 return ControlFlow::Continue(());
             };
             byte_count += estimate_bytes(&record);
-            let is_full = page.records.len() == limit as usize || byte_count > MAX_PAGE_BYTES;
-            if is_full && !page.records.is_empty() {
+            if !records.is_empty() && (records.len() == limit || byte_count > MAX_PAGE_BYTES) {
                 return ControlFlow::Break(());
             }
-            page.records.push(record);
+            records.push(record);
             ControlFlow::Continue(())
         };
-        if let Some(filter) = filter {
-            let range = query.cursor.unwrap_or(0)..self.archive_len;
-            page.next_cursor = archive.search(&filter, range, MAX_READ_BYTES, &mut add_record)?;
-        }
-        Ok(Ok(AdminReply::Audit(page)))
+        let next_cursor = archive.search(filter, range, MAX_READ_BYTES, &mut add_record)?;
+        Ok((records, next_cursor))
+    }
+
+    /// Returns the consecutive placeholders from `offset` on, if an operator has accepted their loss.
+    fn find_accepted_gap(&self, archive: &ArchiveReader, offset: u64) -> Option<AuditGap> {
+        let end = archive.get_lost_ranges().get(&offset)?.end;
+        let is_accepted = self.state.accepted_losses.covers_range(&(offset..end));
+        is_accepted.then_some(AuditGap { offset, byte_count: end - offset })
     }
 
     /// Returns the caller's team, and the filter unless no record that it may see can match.

@@ -146,3 +146,92 @@ fn signs_after_the_loss_of_a_record_and_its_index() {
     let all_signatures = [signatures, later].concat();
     assert_eq!(collect_distinct_leaves(&fixture.get_public_key("key"), &all_signatures).len(), 4);
 }
+
+/// Runs the command in the status's warning, and returns its count of bytes.
+fn accept_placeholders(recorded: &RecordedCluster) -> u64 {
+    wait_until("the ledger accepts the loss", || {
+        let status = recorded.run_shell("leafsign cluster status 2>&1 || true");
+        let (_, rest) = status.split_once("--byte-count ")?;
+        let count = rest.split('`').next()?;
+        let command = format!("leafsign cluster accept-lost-records --byte-count {count}");
+        recorded.fixture.is_successful(&command).then(|| count.parse().unwrap())
+    })
+}
+
+/// Asserts that backups and the audit log work, and that each states the loss of `byte_count` bytes.
+fn assert_loss_is_stated(recorded: &RecordedCluster, byte_count: u64) {
+    let run_json = |command: &str| -> serde_json::Value {
+        serde_json::from_str(&recorded.run_shell(&format!("leafsign {command} --json"))).unwrap()
+    };
+    assert_eq!(run_json("cluster backup --output backup")["accepted_loss_len"], byte_count);
+    let verification = run_json("cluster verify-backup --backup backup");
+    assert_eq!(verification["accepted_loss_len"], byte_count);
+    assert_eq!(verification["audit_chain_verified"], false);
+
+    for filter in ["", "--key key", "--request-id lost-request"] {
+        let result = run_json(&format!("audit search {filter}"));
+        assert_eq!(result["gaps"].as_array().map(Vec::len), Some(1), "{filter}");
+        assert_eq!(result["gaps"][0]["byte_count"], byte_count, "{filter}");
+        let records = result["records"].to_string();
+        assert!(!records.contains("lost-request"), "{filter}");
+        let has_others = ["earlier-request", "intact-request"].map(|id| records.contains(id));
+        assert_eq!(has_others, [!filter.contains("lost"); 2], "{filter}");
+    }
+    let output = recorded.run_shell("leafsign audit search --request-id lost-request 2>&1");
+    assert!(output.contains("may be incomplete") && !output.contains("no record"), "{output}");
+    let output = recorded.run_shell("leafsign audit export --output log.jsonl 2>&1");
+    assert!(output.contains("the export is incomplete"), "{output}");
+    recorded.run_shell("grep -q intact-request log.jsonl");
+    recorded.assert_failure(
+        "leafsign audit verify log.jsonl",
+        &format!("the loss of {byte_count} bytes"),
+    );
+    wait_until("the status reports no damage", || {
+        let status = recorded.run_shell("leafsign cluster status 2>&1");
+        (!status.contains("is damaged") && !status.contains("accept-lost")).then_some(())
+    });
+}
+
+fn check_accepted_loss(loses_index: bool) {
+    let recorded = start_cluster();
+    let fixture = &recorded.fixture;
+    let signatures = ["earlier", "lost", "intact"]
+        .map(|id| fixture.sign_on(0, &format!("{id}-request")).unwrap());
+    restart_with_damage(&recorded, |node| {
+        flip_binding_bit(node, "lost-request");
+        if loses_index {
+            std::fs::remove_file(node.data_dir.join("archive-index-tail")).unwrap();
+        }
+    });
+    fixture.cluster.wait_for_signers(&Vec::from_iter(&fixture.cluster.signers));
+    wait_until("a backup passes the record", || {
+        let output = recorded.run_shell("! leafsign cluster backup --output backup 2>&1");
+        output.contains("is saved and can be restored, but lacks").then_some(())
+    });
+    recorded.assert_failure("leafsign cluster verify-backup --backup backup", "placeholders");
+    assert_eq!(fixture.post_message(0, "key", "lost-request", b"lost-request").status, 503);
+
+    let byte_count = accept_placeholders(&recorded);
+    assert_loss_is_stated(&recorded, byte_count);
+    // Each replica then stores the placeholder that it has copied.
+    for ledger in &fixture.cluster.ledgers {
+        ledger.kill();
+        ledger.wipe_data();
+        ledger.start();
+        fixture.cluster.wait_until_ready();
+    }
+    assert_loss_is_stated(&recorded, byte_count);
+
+    let all_signatures = [&signatures[..], &[fixture.sign_on(1, "lost-request").unwrap()]].concat();
+    assert_eq!(collect_distinct_leaves(&fixture.get_public_key("key"), &all_signatures).len(), 4);
+}
+
+#[test]
+fn backups_and_searches_state_an_accepted_loss_of_a_record() {
+    check_accepted_loss(false);
+}
+
+#[test]
+fn backups_and_searches_state_an_accepted_loss_of_a_record_and_its_index() {
+    check_accepted_loss(true);
+}
