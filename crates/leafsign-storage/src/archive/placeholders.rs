@@ -12,8 +12,8 @@ use std::ops::{ControlFlow, Range};
 
 use super::ArchiveReader;
 use super::frame::{ANCHORED_OVERHEAD_LEN, Frame};
-use super::index::terms::{Table, TermHasher, ZONE_LEN, mix_bits};
-use super::index::{Placeholder, Run, TailIndex, compute_binding_hash};
+use super::index::terms::{TermHasher, ZONE_LEN};
+use super::index::{Placeholder, TailIndex, compute_binding_hash};
 use super::record::{
     LostRequests, MAX_BINDING_RECORD_LEN, MAX_BLOB_LEN, MIN_PLACEHOLDER_LEN, Record, RequestHash,
     encode_placeholder, parse_records_at, skip_records, starts_with_record,
@@ -119,8 +119,12 @@ impl ArchiveReader {
     /// Overlays the damaged records from the start of `range`, which ends at the next of `starts`.
     /// Returns the placeholder's end.
     fn overlay_listed(&self, range: Range<u64>, starts: &RecordStarts) -> Option<u64> {
-        let end = self.find_intact_record(range.start + 1..range.end).unwrap_or(range.end);
-        let placeholder = encode_placeholder(range.start..end, starts.get_requests(range.start))?;
+        let requests = starts.get_requests(range.start);
+        // The lost record is longer than its placeholder, so a valid record that starts earlier is misplaced.
+        let min_len = ANCHORED_OVERHEAD_LEN + leafsign_protocol::encode(&requests).len();
+        let end =
+            self.find_intact_record(range.start + min_len as u64..range.end).unwrap_or(range.end);
+        let placeholder = encode_placeholder(range.start..end, requests)?;
         self.catalog.segments.insert_overlay(range.start, placeholder);
         Some(end)
     }
@@ -228,22 +232,18 @@ impl ArchiveReader {
     fn list_record_starts(&self, offset: u64) -> Result<RecordStarts> {
         let runs = self.catalog.list_runs();
         if let Some(run) = runs.iter().find(|run| run.get_coverage().range.contains(&offset)) {
-            return list_run_starts(run, offset..offset + self.catalog.segments.segment_len);
+            let range = offset..offset + self.catalog.segments.segment_len;
+            return TailIndex::from_run(run, range).map(RecordStarts::new);
         }
         let tail = TailIndex::read(&*self.catalog.segments.file_system)?;
-        let Some(tail) = tail.filter(|tail| tail.range.contains(&offset)) else {
+        let Some(mut tail) = tail.filter(|tail| tail.range.contains(&offset)) else {
             return Ok(RecordStarts::default());
         };
-        let TailIndex { hash_key, range, zone_starts, bindings, placeholders } = tail;
-        let mut requests = BTreeMap::from_iter(
-            zone_starts.into_iter().chain([range.end]).map(|start| (start, None)),
-        );
-        requests.extend(
-            bindings.into_iter().map(|(start, hash)| (start, Some(RequestHash { hash_key, hash }))),
-        );
-        let starts = RecordStarts::new(requests, &placeholders);
+        // The file can be of a later checkpoint than the one to which a restart has truncated the archive.
+        tail.truncate(self.get_flushed_len());
+        let (range, starts) = (tail.range.clone(), RecordStarts::new(tail));
         // An overlay disables its span's checksum, which reveals misplaced or foreign records.
-        let bytes = self.read_zero_filled(range.start..range.end.min(self.get_flushed_len()))?;
+        let bytes = self.read_zero_filled(range.clone())?;
         if let Some(offset) = find_contradiction(&starts.requests, &bytes, range.start) {
             tracing::warn!(offset, "ignoring the tail index: an intact record contradicts it");
             return Ok(RecordStarts::default());
@@ -266,17 +266,12 @@ impl ArchiveReader {
         }
     }
 
-    /// Returns the offset of the first valid record within `range`, after any unreadable sector.
+    /// Returns the offset of the first valid record within `range`, also between two unreadable sectors.
     fn find_intact_record(&self, range: Range<u64>) -> Option<u64> {
-        let read_from = |start: u64| {
-            let bytes = self.catalog.segments.read_unverified(start, (range.end - start) as usize);
-            Some((start, bytes.ok()?))
-        };
-        let (start, bytes) = range.clone().step_by(SECTOR_LEN).find_map(read_from)?;
-        (start..range.end).find(|&offset| {
-            let mut records = parse_records_at(&bytes[(offset - start) as usize..], offset);
-            records.next().is_some_and(|record| record.is_ok())
-        })
+        let bytes = self.read_zero_filled(range.clone()).ok()?;
+        range
+            .clone()
+            .find(|&offset| starts_with_record(&bytes[(offset - range.start) as usize..], offset))
     }
 }
 
@@ -313,43 +308,24 @@ fn find_contradiction(
     None
 }
 
-/// Covers at least the part of `range` that is in `run`. It reads the run's whole table of requests.
-fn list_run_starts(run: &Run, range: Range<u64>) -> Result<RecordStarts> {
-    let (mut starts, run_end) = (BTreeMap::new(), run.get_coverage().range.end);
-    let mut zones = run.seek(Table::Zone, range.start / ZONE_LEN * ZONE_LEN, 0)?;
-    let end = loop {
-        let start = zones.get_entry().term.min(run_end);
-        starts.insert(start, None);
-        if start >= range.end.min(run_end) {
-            break start;
-        }
-        zones.advance()?;
-    };
-    let (mut requests, hash_key) = (run.seek(Table::Request, 0, 0)?, run.footer.hash_key);
-    for _ in run.footer.keys.iter().flat_map(|key| 0..key.binding_count) {
-        let entry = requests.get_entry();
-        if (range.start..end).contains(&entry.offset) {
-            let hash = mix_bits(entry.term, run.footer.keys[entry.qualifier as usize].key_id);
-            starts.insert(entry.offset, Some(RequestHash { hash_key, hash }));
-        }
-        requests.advance()?;
-    }
-    let mut starts = RecordStarts::new(starts, &run.footer.placeholders.0);
-    starts.requests.retain(|start, _| *start <= end);
-    Ok(starts)
-}
-
 impl RecordStarts {
-    fn new(mut requests: BTreeMap<u64, Option<RequestHash>>, placeholders: &[Placeholder]) -> Self {
+    fn new(index: TailIndex) -> Self {
+        let TailIndex { hash_key, range, zone_starts, bindings, placeholders } = index;
+        let mut requests = BTreeMap::from_iter(
+            zone_starts.into_iter().chain([range.end]).map(|start| (start, None)),
+        );
+        requests.extend(
+            bindings.into_iter().map(|(start, hash)| (start, Some(RequestHash { hash_key, hash }))),
+        );
         let mut unknown_ranges = Vec::new();
         for Placeholder { range, requests: lost_requests } in placeholders {
-            match *lost_requests {
+            match lost_requests {
                 LostRequests::None => _ = requests.insert(range.start, None),
                 LostRequests::First(request) => _ = requests.insert(range.start, Some(request)),
                 LostRequests::Unknown => {
                     requests.insert(range.start, None);
                     requests.entry(range.end).or_default();
-                    unknown_ranges.push(range.clone());
+                    unknown_ranges.push(range);
                 }
             }
         }

@@ -104,7 +104,9 @@ impl Catalog {
         if self.segments.get_flushed_len() == 0 {
             self.tail_writer.remove_file(&*self.segments.file_system)?;
         }
-        let runs = Vec::from_iter(Run::open_all(&self.segments)?.into_iter().map(Arc::new));
+        let runs = Vec::from_iter(
+            Run::open_all(&self.segments, &self.tail_writer)?.into_iter().map(Arc::new),
+        );
         let hash_key = runs.first().map_or(new_hash_key, |run| run.footer.hash_key);
         let checkpoint_lens = [self.segments.get_flushed_len(); 2];
         let free_bytes = self.segments.file_system.get_free_bytes()?;

@@ -10,11 +10,14 @@ use super::Placeholder;
 use super::filter::{Filter, FilterBuffer};
 use super::run_file::RunFile;
 use super::table::{TableCursor, TableLayout};
+use super::tail::TailWriter;
 use super::terms::{Entry, TABLE_COUNT, Table};
 use crate::archive::segments::Segments;
 use crate::{FileSystem, Result, StorageError, get_final_name};
 
 const FILE_PREFIX: &str = "archive-index-";
+/// Bounds the memory for the index that is saved from a run which ends beyond the archive.
+const MAX_SAVED_SEGMENT_COUNT: u64 = 4;
 
 pub struct Run {
     pub file: RunFile,
@@ -61,9 +64,12 @@ impl Run {
 
     /// Returns the longest runs that index a prefix of `segments`, and durably removes all other
     /// index files: they must be gone before other records take their offsets.
-    pub fn open_all(segments: &Segments) -> Result<Vec<Self>> {
+    ///
+    /// `tail_writer` gets the first part of a run that ends beyond the archive.
+    pub fn open_all(segments: &Segments, tail_writer: &TailWriter) -> Result<Vec<Self>> {
         let file_system = &*segments.file_system;
-        let mut runs = Vec::<Self>::new();
+        let (mut runs, mut cut_run) = (Vec::<Self>::new(), None);
+        let len = segments.get_flushed_len();
         let mut candidates = Vec::from_iter(
             file_system.list_files()?.iter().filter_map(|name| parse_file_name(name)),
         );
@@ -74,9 +80,21 @@ impl Run {
                 continue;
             }
             match Self::open(segments, &chunks, previous) {
+                Ok(Some(run)) if run.get_coverage().range.end > len => cut_run = Some(run),
                 Ok(run) => runs.extend(run),
                 Err(error @ StorageError::Io { .. }) => return Err(error),
                 Err(error) => tracing::warn!(%error, "rebuilding an archive index"),
+            }
+        }
+        let indexed_len = runs.last().map_or(0, |run| run.get_coverage().range.end);
+        let start =
+            indexed_len.max(len.saturating_sub(MAX_SAVED_SEGMENT_COUNT * segments.segment_len));
+        if let Some(run) = cut_run.filter(|_| start < len) {
+            match tail_writer.save_run(file_system, &run, start..len) {
+                Err(error) if error.is_corruption() => {
+                    tracing::warn!(%error, "rebuilding an archive index")
+                }
+                result => result?,
             }
         }
         remove_other_files(file_system, &runs)?;
@@ -128,6 +146,7 @@ impl Run {
     }
 
     /// Returns `None` unless the run continues `previous`, and matches the records or they are damaged.
+    /// It compares no run that ends beyond the archive with the records.
     fn open(
         segments: &Segments,
         chunks: &Range<u64>,
@@ -141,8 +160,8 @@ impl Run {
         let is_current = footer.coverage.chunks == *chunks
             && range.start == previous.map_or(0, |previous| previous.coverage.range.end)
             && previous.is_none_or(|previous| previous.hash_key == footer.hash_key)
-            && range.end <= segments.get_flushed_len()
-            && (segments.read_unverified(*offset, checksum.len()).is_ok_and(|bytes| bytes == checksum)
+            && (range.end > segments.get_flushed_len()
+                || segments.read_unverified(*offset, checksum.len()).is_ok_and(|bytes| bytes == checksum)
                 // No rebuild would pass a damaged record, whose request only this run knows.
                 || match segments.verify_records(range.start..offset + 1) {
                     Err(StorageError::DamagedRecord { .. }) => true,

@@ -255,3 +255,82 @@ fn finds_no_placeholder_after_the_end_of_the_archive() {
     let archive = open_archive(&disk, len).unwrap();
     assert_eq!(archive.create_reader().read_placeholder_suffix(len + 1), None);
 }
+
+/// Damages the binding `number`.
+fn damage_binding(disk: &MemoryFileSystem, len: u64, number: u64) {
+    let stream = read_stream(&open_archive(&disk.deep_copy(), len).unwrap().create_reader());
+    let is_selected =
+        |record: &Record| matches!(record, Record::Binding(it) if it.leaf_index == number);
+    let (range, _) =
+        parse_records_at(&stream, 0).flatten().find(|(_, it)| is_selected(it)).unwrap();
+    let offset = range.start as u64;
+    let name = Archive::format_segment_name(offset / SEGMENT_LEN);
+    assert!(disk.flip_bit(&name, 8 * (SEGMENT_HEADER_LEN + offset % SEGMENT_LEN)));
+}
+
+/// The next checkpoint adds one binding to the tail index, or starts it after a run that the restart cuts.
+#[test]
+fn keeps_the_request_of_a_lost_binding_after_a_restart_from_the_previous_checkpoint() {
+    for later_count in [1, 10] {
+        let disk = MemoryFileSystem::new();
+        let mut archive = open_archive(&disk, 0).unwrap();
+        let len = fill_archive(&mut archive, 0..BINDING_COUNT);
+        fill_archive(&mut archive, BINDING_COUNT..BINDING_COUNT + later_count);
+        // The damage follows the truncation.
+        drop((archive, open_archive(&disk, len).unwrap()));
+        damage_binding(&disk, len, BINDING_COUNT - 1);
+        let archive = open_archive(&disk, len).unwrap();
+        insert_placeholders(&archive);
+        assert_eq!(list_refused_numbers(&archive), [BINDING_COUNT - 1], "{later_count}");
+    }
+}
+
+/// The tail index lists no start between a blob and the next binding, which the restart removes.
+#[test]
+fn ends_the_placeholder_of_the_last_blob_at_the_checkpoint() {
+    let disk = MemoryFileSystem::new();
+    let mut archive = open_archive(&disk, 0).unwrap();
+    let offset = archive.append_blob(1, &[1; 100]).unwrap();
+    let len = fill_archive(&mut archive, 0..0);
+    archive.append_blob(1, &[2; 100]).unwrap();
+    fill_archive(&mut archive, 1..2);
+    assert!(disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + offset)));
+    let archive = open_archive(&disk, len).unwrap();
+    insert_placeholders(&archive);
+    assert_eq!(find_number(&archive, 1).unwrap(), None);
+}
+
+/// Returns a disk with blobs of `blob_len` bytes, their offsets, and the archive's length.
+fn create_blob_disk(
+    blob_len: usize,
+    options: &StorageOptions,
+) -> (MemoryFileSystem, [u64; 4], u64) {
+    let disk = MemoryFileSystem::new();
+    let mut archive = Archive::open(share_disk(&disk), options, 0).unwrap();
+    let offsets = [1, 2, 3, 4].map(|byte| archive.append_blob(1, &vec![byte; blob_len]).unwrap());
+    (disk, offsets, fill_archive(&mut archive, 0..0))
+}
+
+#[test]
+fn passes_a_misplaced_record_that_leaves_no_room_for_a_placeholder() {
+    let (disk, offsets, len) = create_blob_disk(50, &create_options());
+    let file = disk.open_file(FIRST_SEGMENT).unwrap().unwrap();
+    let record = file.read_range(SEGMENT_HEADER_LEN, offsets[1] as usize).unwrap();
+    file.write_at(SEGMENT_HEADER_LEN + offsets[1] + 3, &record).unwrap();
+    let archive = open_archive(&disk, len).unwrap();
+    insert_placeholders(&archive);
+    assert_eq!(find_number(&archive, 0).unwrap(), None);
+    assert_eq!(archive.read_blob(offsets[3]).unwrap(), [4; 50]);
+}
+
+#[test]
+fn keeps_an_intact_blob_between_two_unreadable_sectors() {
+    let options = StorageOptions::default();
+    let (disk, offsets, len) = create_blob_disk(4000, &options);
+    for offset in [offsets[0], offsets[2]] {
+        disk.set_unreadable(FIRST_SEGMENT, SEGMENT_HEADER_LEN + offset + 2000);
+    }
+    let archive = Archive::open(share_disk(&disk), &options, len).unwrap();
+    insert_placeholders(&archive);
+    assert_eq!(archive.read_blob(offsets[1]).unwrap(), [2; 4000]);
+}
