@@ -235,6 +235,22 @@ impl StoredTree {
         is_valid.then_some(nodes)
     }
 
+    /// Returns the stored leaf hashes of `subtrees`, or else the seed's. Fails with `DamagedRecord` if
+    /// those of a faulty builder are lost.
+    pub fn read_leaf_hashes(
+        &self,
+        context: &JobContext,
+        subtrees: Range<u32>,
+    ) -> Result<Vec<u8>, ReplicaError> {
+        let secret = context.key_encryption_key.derive_signing_tree(&self.key, self.tree_index)?;
+        Ok(match self.create_reader(context, &secret).read_leaf_hashes(subtrees.clone()) {
+            Err(error @ StorageError::DamagedRecord { .. }) => {
+                self.compute_leaf_hashes(context, subtrees)?.ok_or(error)?
+            }
+            result => result?,
+        })
+    }
+
     /// Returns what [`SliceReader::read_leaf_hashes`] would, or `None` if a builder was faulty. The signer
     /// would dispute those hashes.
     pub fn compute_leaf_hashes(

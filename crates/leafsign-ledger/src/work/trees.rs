@@ -58,7 +58,8 @@ impl Applier {
         Ok(self.is_claim_valid(tree_id, claim)?.then_some(job))
     }
 
-    /// Finds whether this archive has lost the root of a tree that can be skipped.
+    /// Finds whether this archive has lost the root of a tree that can be skipped, or the leaf hashes of a
+    /// faulty subtree with an unspent leaf.
     pub(super) fn check_tree(&self, tree_id: TreeId) -> Option<Job> {
         let (key, tree_index) = (self.state.find_key_by_id(tree_id.key_id)?, tree_id.tree_index);
         if !key.can_skip_tree(tree_index) {
@@ -73,9 +74,25 @@ impl Applier {
                     Ok(JobOutput::None)
                 })
             }
-            _ => self.create_tree_job(JobQueueKind::Tree, tree_id, |tree, context| {
-                tree.read_material(context).map(|_| JobOutput::None)
-            })?,
+            _ => {
+                let (leaves, first_leaf) =
+                    (key.leaves.clone(), key.get_tree_leaves(tree_index).start);
+                self.create_tree_job(JobQueueKind::Tree, tree_id, move |tree, context| {
+                    tree.read_material(context)?;
+                    let params = tree.key.params.bottom();
+                    let subtree_len = u64::from(params.subtree_leaf_count());
+                    for index in 0..params.subtree_count() {
+                        let start = first_leaf + u64::from(index) * subtree_len;
+                        match tree.read_leaf_hashes(context, index..index + 1) {
+                            Err(error)
+                                if error.is_damaged_record()
+                                    && !leaves.has_unspent(start..start + subtree_len) => {}
+                            result => _ = result?,
+                        }
+                    }
+                    Ok(JobOutput::None)
+                })?
+            }
         };
         Some(job.report_damage_as(JobOutput::TreeLost(tree_id)).discard_output_if_busy())
     }
@@ -86,21 +103,13 @@ impl Applier {
         tree_id: TreeId,
         subtrees: Range<u32>,
     ) -> Option<Job> {
-        self.create_tree_job(JobQueueKind::Tree, tree_id, move |tree, context| {
+        let job = self.create_tree_job(JobQueueKind::Tree, tree_id, move |tree, context| {
             let first_subtree = subtrees.start;
-            let secret =
-                context.key_encryption_key.derive_signing_tree(&tree.key, tree.tree_index)?;
-            let leaf_hashes =
-                match tree.create_reader(context, &secret).read_leaf_hashes(subtrees.clone()) {
-                    Err(error @ StorageError::DamagedRecord { .. }) => {
-                        tree.compute_leaf_hashes(context, subtrees)?.ok_or(error)?
-                    }
-                    result => result?,
-                };
-            let leaf_hashes = leaf_hashes.into();
+            let leaf_hashes = tree.read_leaf_hashes(context, subtrees)?.into();
             let message = Box::new(ReplicaMessage::Leaves { tree_id, first_subtree, leaf_hashes });
             Ok(JobOutput::TreeData { to, message })
-        })
+        });
+        Some(job?.report_damage_as(JobOutput::TreeReadFailed(tree_id)))
     }
 
     /// Recomputes the subtree of a leaf that a signer disputes.
