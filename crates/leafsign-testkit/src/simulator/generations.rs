@@ -1,13 +1,16 @@
 //! How the operator starts a generation, also on a second cluster beside the one that still signs.
 
+use leafsign_ledger::reservations::{Content, ObjectName};
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::operator::{
-    OperatorError, OperatorRequest, RestoreRequest, StoresAssertion,
+    GenerationStatus, OperatorError, OperatorRequest, ReplicaStatus, RestoreRequest, Role,
+    StoresAssertion,
 };
+use leafsign_protocol::signer::Readiness;
 use leafsign_protocol::{Appended, Slot};
 
 use super::call::Request;
-use super::fault_kinds::{Copies, CopySource, SecondCluster};
+use super::fault_kinds::{Copies, CopySource, SecondCluster, Stop};
 use super::network::NodeId;
 use super::report::Violation;
 use super::store::STORE_SETS;
@@ -116,6 +119,37 @@ impl World {
             STORE_SETS[store_set].iter().for_each(|index| self.erase_disk(NodeId::Store(*index)));
         }
         Ok(())
+    }
+
+    /// Stops every node for a new generation, if the ledger serves although a later generation has replaced
+    /// it, and that one has a replica's log or head. That replica refuses to follow, and nothing seals.
+    ///
+    /// It does so only once, by `is_replaced`, and returns whether it did now.
+    pub(super) fn replace_superseded_generation(&mut self, is_replaced: &mut bool) -> bool {
+        let leader = self
+            .list_statuses()
+            .find(|status| status.role == Role::Leader && status.readiness == Readiness::Ready);
+        let Some(GenerationStatus { current, highest, .. }) = leader.and_then(|it| it.generation.0)
+        else {
+            return false;
+        };
+        let has_later_entry = |status: &ReplicaStatus| {
+            let name = ObjectName::Head(status.id.slot.0);
+            let head_marks = self.stores.iter().filter_map(|store| match store.read_object(name) {
+                Content::Head(head) if head.id == status.id => Some(head.mark?.position),
+                _ => None,
+            });
+            head_marks.chain(status.last_log).any(|it| it.term.epoch.get_generation() > current)
+        };
+        if *is_replaced || highest <= current || !self.list_statuses().any(has_later_entry) {
+            return false;
+        }
+        tracing::warn!(current, highest, "the operator stops the nodes of a replaced generation");
+        self.checker.count_event("replaced_generations");
+        self.list_nodes().into_iter().for_each(|node| self.stop_node(node, Stop::Kill, 0));
+        (self.checker.causes.are_stores_lost, self.operator.has_unfinished_restore) = (true, true);
+        *is_replaced = true;
+        true
     }
 
     fn find_store_urls(&self, slot: Slot) -> Option<&Vec<String>> {

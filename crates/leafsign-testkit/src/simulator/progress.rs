@@ -29,14 +29,16 @@ impl World {
         self.end_faults();
         let mut deadline_ms = self.now_ms + RECOVERY_TIMEOUT_MS;
         let (mut remedy, mut erased_slots) = (Remedy::NoOperator, Vec::new());
+        let mut is_generation_replaced = false;
         while !(self.are_all_replicas_ready()
             && self.is_move_finished()
             && self.are_archives_verified()
             && self.can_all_signers_sign()?)
         {
-            // The recovery from these lost disks starts only now.
+            // The recovery from these actions starts only now.
             if self.remove_unindexed_archives(&mut erased_slots)
                 || self.resolve_failed_verification()?
+                || self.replace_superseded_generation(&mut is_generation_replaced)
             {
                 deadline_ms = self.now_ms + RECOVERY_TIMEOUT_MS;
             }

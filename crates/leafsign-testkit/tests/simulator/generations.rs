@@ -441,3 +441,24 @@ fn restore_without_most_heads_covers_a_signer_that_returns() {
     });
     assert_eq!(seal, None);
 }
+
+/// The move checks only the records, so it takes a store that still has a head of the later generation.
+#[test]
+fn replica_with_a_head_of_a_later_generation_does_not_follow_the_replaced_one() {
+    assert_counted("replaced_generations", &create_settings(), |world| {
+        let (backup, store_set, duration_ms) = (0, 2, FAULT_DURATION_MS);
+        let cluster = SecondCluster { backup, store_set, duration_ms, replaces_originals: false };
+        world.inject_fault(Fault::RunSecondCluster(cluster));
+        world.operate_copies(true);
+        wait_for_seal(world)?;
+        start_generation(world)?;
+        drop_frames_in_flight(world)?;
+        world.end_faults();
+        world.delete_object(NodeId::Store(3), ObjectName::Record);
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Store(4), NodeId::Store(5)]));
+        world.inject_fault(Fault::MoveStores(store_set));
+        keep_signing(world, 5000)?;
+        assert!(!world.are_all_replicas_ready());
+        Ok(())
+    });
+}

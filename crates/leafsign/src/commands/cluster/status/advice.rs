@@ -70,12 +70,10 @@ fn assess_quorum(
             return (State::Degraded, Some(advice));
         }
         if !idle.is_empty() {
-            let advice = format!(
-                "not voting: {}. A replica that is started rejoins by itself; for a lost machine, \
-                 run `leafsign cluster replace`.",
-                idle.join(", ")
+            let remedy = describe_later_generation(statuses).unwrap_or(
+                "A replica that is started rejoins by itself; for a lost machine, run `leafsign cluster replace`.".into(),
             );
-            return (State::Degraded, Some(advice));
+            return (State::Degraded, Some(format!("not voting: {}. {remedy}", idle.join(", "))));
         }
         if let Some(advice) = describe_full_disks(statuses).or(describe_move(statuses)) {
             return (State::Degraded, Some(advice));
@@ -115,6 +113,18 @@ fn assess_quorum(
             .into(),
     };
     (State::Unavailable, Some(advice))
+}
+
+/// A replica whose log or head has an entry of a later generation never follows an earlier one.
+fn describe_later_generation(statuses: &[&ReplicaStatus]) -> Option<String> {
+    let ready = statuses.iter().filter(|status| status.readiness == Readiness::Ready);
+    let generation =
+        ready.filter_map(|status| status.generation.0).find(|it| it.highest > it.current)?;
+    Some(format!(
+        "A node or a store shows generation {}, which may have replaced this ledger; see \"A later generation holds a \
+         replica\" in docs/recovery.md.",
+        generation.highest
+    ))
 }
 
 /// Returns whether `slot` is ready, and every ready replica in `statuses` counts its vote.
@@ -286,9 +296,28 @@ fn describe_full_disks(statuses: &[&ReplicaStatus]) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
+    use leafsign_protocol::operator::GenerationStatus;
+
     use super::super::ClusterStatus;
     use super::super::tests::create_row;
     use super::*;
+
+    #[test]
+    fn names_a_later_generation_if_a_replica_does_not_vote() {
+        for (highest, expected) in [(0, "rejoins by itself"), (2, "shows generation 2")] {
+            let rows = (0..3).map(|slot| {
+                create_row(slot, |status| {
+                    let (origin, current, lacks_sectors_backup) = Default::default();
+                    status.generation.0 =
+                        Some(GenerationStatus { origin, current, highest, lacks_sectors_backup });
+                    status.readiness =
+                        if slot == 0 { Readiness::NotReady } else { Readiness::Ready };
+                })
+            });
+            let advice = ClusterStatus::combine(rows.collect()).advice.unwrap();
+            assert!(advice.contains(expected), "{advice}");
+        }
+    }
 
     #[test]
     fn advises_a_generation_only_if_most_stores_are_empty_and_the_others_answer() {
