@@ -6,6 +6,7 @@
 //! - [`heads`]: Any number of snapshots and clones reuses no leaf, across elections, restores,
 //!   checkpoints and new heads.
 //! - [`incarnations`]: The rollback of one store, with any disks, reuses no leaf.
+//! - [`regions`]: An even count of voters survives the rollback of a region, or of one memory.
 //! - [`head_writes`]: Delayed, duplicated and pipelined writes never move a head back.
 //! - [`head_transfer`]: A head that moves between stores is in at most one, and never goes back.
 //! - [`records`]: Restores, refills and interrupted moves of the stores keep histories on different
@@ -32,6 +33,7 @@ pub mod log;
 pub mod migration;
 mod protocol;
 pub mod records;
+pub mod regions;
 mod search;
 pub mod skip_cost;
 pub mod witnesses;

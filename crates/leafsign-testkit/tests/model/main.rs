@@ -13,6 +13,7 @@ mod leases;
 mod liveness;
 mod migration;
 mod records;
+mod regions;
 mod skip_cost;
 mod witnesses;
 
