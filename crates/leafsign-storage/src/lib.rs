@@ -14,6 +14,8 @@ mod sync_job;
 #[cfg(test)]
 mod tests;
 
+#[cfg(feature = "synthetic")]
+pub use archive::SyntheticHistory;
 pub use archive::{
     Archive, ArchiveReader, Attribution, BindingRecord, BlockHash, BlockHashes, BlockLayout,
     EVENT_BLOB_KIND, HistoryHash, IndexCheck, IndexCheckStep, InstalledHashes, LostRequests,

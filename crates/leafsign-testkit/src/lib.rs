@@ -1,5 +1,6 @@
 //! Model, simulator and fault runner for leafsign.
 
+pub mod ageing;
 pub mod cluster;
 pub mod faults;
 pub mod firewall;

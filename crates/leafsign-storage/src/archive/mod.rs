@@ -27,6 +27,8 @@ mod record_proofs;
 mod scrub;
 mod search;
 mod segments;
+#[cfg(feature = "synthetic")]
+mod synthetic;
 mod writer;
 
 use std::ops::Range;
@@ -52,6 +54,8 @@ use self::record::{MAX_REQUEST_ID_LEN, encode_binding, encode_blob};
 pub use self::scrub::ScrubCursor;
 pub use self::search::SearchFilter;
 use self::segments::Segments;
+#[cfg(feature = "synthetic")]
+pub use self::synthetic::SyntheticHistory;
 use self::writer::Writer;
 use super::error::ensure_argument;
 use super::{FileSystem, Result, StorageError, StorageOptions, SyncJob};

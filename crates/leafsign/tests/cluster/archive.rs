@@ -1,5 +1,6 @@
 //! The archive in running replicas: its scrub and repair, its filters, and audit searches.
 
+mod ageing;
 mod lost_records;
 
 use std::collections::BTreeSet;

@@ -48,12 +48,12 @@ pub struct ChunkEntries {
 }
 
 /// Writes the tables in the order of [`Table::ALL`], then the filters and the footer.
-struct RunWriter<'a> {
+pub struct RunWriter<'a> {
     builder: &'a Builder<'a>,
     output: RunFileWriter,
     tables: [TableLayout; TABLE_COUNT],
     /// One per key of `binding_counts`.
-    filters: Vec<FilterBuffer>,
+    pub filters: Vec<FilterBuffer>,
     binding_counts: BTreeMap<u64, u64>,
     coverage: Coverage,
 }
@@ -225,7 +225,7 @@ impl ChunkEntries {
 }
 
 impl<'a> RunWriter<'a> {
-    fn create(
+    pub fn create(
         builder: &'a Builder<'a>,
         coverage: Coverage,
         binding_counts: BTreeMap<u64, u64>,
@@ -236,7 +236,7 @@ impl<'a> RunWriter<'a> {
         Ok(Self { builder, output, tables: Default::default(), filters, binding_counts, coverage })
     }
 
-    fn write_table(
+    pub fn write_table(
         &mut self,
         table: Table,
         mut read_entry: impl FnMut() -> Result<Option<Entry>>,
@@ -256,7 +256,7 @@ impl<'a> RunWriter<'a> {
         Ok(())
     }
 
-    fn finish(mut self, placeholders: Vec<Placeholder>) -> Result<Run> {
+    pub fn finish(mut self, placeholders: Vec<Placeholder>) -> Result<Run> {
         let (mut keys, mut filters) = (Vec::new(), Vec::new());
         for ((key_id, binding_count), buffer) in self.binding_counts.into_iter().zip(self.filters) {
             let filter = buffer.finish();

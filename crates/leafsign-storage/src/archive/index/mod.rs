@@ -14,7 +14,7 @@ mod offset_cache;
 mod placeholders;
 mod read_ahead;
 mod recent;
-mod run;
+pub(super) mod run;
 mod run_file;
 mod table;
 pub mod tail;
