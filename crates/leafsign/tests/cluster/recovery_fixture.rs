@@ -7,7 +7,7 @@ use std::process::Command;
 use leafsign_bench::check::LeafChecker;
 use leafsign_client::Signature;
 use leafsign_protocol::Epoch;
-use leafsign_testkit::cluster::{Cluster, ClusterBuilder, Node, expect_success, wait_until};
+use leafsign_testkit::cluster::{Cluster, ClusterBuilder, Node, wait_until};
 
 use crate::signing_fixture::{Fixture, create_builder};
 
@@ -42,11 +42,19 @@ pub fn format_generation_command(generation: u8) -> String {
 
 /// Starts `node` with only its wall clock off by `offset`, such as `-45s`.
 pub fn start_with_clock_offset(node: &Node, offset: &str) {
+    let mut command = node.create_command();
+    node.spawn(preload_faketime(&mut command).env("FAKETIME", offset));
+}
+
+/// Loads libfaketime into `command`, for its wall clock only.
+///
+/// The program `faketime` is not run: it fails if a killed process with its ID has left a semaphore.
+pub fn preload_faketime(command: &mut Command) -> &mut Command {
+    let path = std::env::var_os("PATH").unwrap();
+    let directory = std::env::split_paths(&path).find(|it| it.join("faketime").exists());
     let library =
-        expect_success(Command::new("faketime").args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]));
-    let variables =
-        [("LD_PRELOAD", library.trim()), ("FAKETIME", offset), ("DONT_FAKE_MONOTONIC", "1")];
-    node.spawn(node.create_command().envs(variables));
+        directory.expect("faketime is not on the PATH").join("../lib/faketime/libfaketimeMT.so.1");
+    command.env("LD_PRELOAD", library.canonicalize().unwrap()).env("DONT_FAKE_MONOTONIC", "1")
 }
 
 impl RecordedCluster {

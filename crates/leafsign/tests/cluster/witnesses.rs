@@ -1,14 +1,13 @@
 //! Which nodes count as witnesses after a clock gap (S7).
 
 use std::path::PathBuf;
-use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
-use leafsign_testkit::cluster::{Cluster, Node, expect_success, wait_until};
+use leafsign_testkit::cluster::{Cluster, Node, wait_until};
 use tokio::time::timeout;
 
-use crate::recovery_fixture::RecordedCluster;
+use crate::recovery_fixture::{RecordedCluster, preload_faketime};
 use crate::signing_fixture::{Fixture, create_builder};
 
 /// A wall clock that several nodes share. Their monotonic clocks are unchanged.
@@ -21,15 +20,12 @@ impl SteppedClock {
     pub fn install<'a>(cluster: &Cluster, nodes: impl IntoIterator<Item = &'a Node>) -> Self {
         let clock = Self { offset_path: cluster.directory().join("clock-offset") };
         clock.set_offset("+0");
-        let arguments = ["-m", "-f", "+0", "printenv", "LD_PRELOAD"];
-        let library = expect_success(Command::new("faketime").args(arguments));
         for node in nodes {
             let mut command = node.create_command();
-            command.env("LD_PRELOAD", library.trim());
-            command.env("FAKETIME_TIMESTAMP_FILE", &clock.offset_path);
+            preload_faketime(&mut command).env("FAKETIME_TIMESTAMP_FILE", &clock.offset_path);
             node.kill();
             // With a cache, a signer could step later than the replicas, and be their witness until then.
-            node.spawn(command.env("FAKETIME_NO_CACHE", "1").env("DONT_FAKE_MONOTONIC", "1"));
+            node.spawn(command.env("FAKETIME_NO_CACHE", "1"));
             cluster.wait_for_replicas();
             cluster.wait_until_ready();
         }
