@@ -4,7 +4,7 @@
 use super::check::{ApplyError, CheckFailure, ensure};
 use super::decision::PrefixAnchoring;
 use super::records::Records;
-use super::{Key, KeyIndex, LedgerState};
+use super::{Header, Key, KeyIndex, LedgerState};
 
 #[cfg(feature = "simulation")]
 thread_local! {
@@ -13,14 +13,20 @@ thread_local! {
     pub static DELAYS_ANCHORS: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
 }
 
-impl LedgerState {
+impl Header {
     /// Returns whether the next entry's records get anchors.
-    pub(super) fn has_anchors(&self) -> bool {
+    pub fn has_anchors(&self) -> bool {
         #[cfg(feature = "simulation")]
         if DELAYS_ANCHORS.get() {
-            return self.header.has_version_5();
+            return self.has_version_5();
         }
-        self.header.has_version_4()
+        self.has_version_4()
+    }
+}
+
+impl LedgerState {
+    pub(super) fn has_anchors(&self) -> bool {
+        self.header.has_anchors()
     }
 
     /// Returns the length of the prefix that needs a verification, or 0. A prefix that ends before the

@@ -138,6 +138,17 @@ impl Checksums {
         self.state.lock().spans.retain(|_, span| span.start >= prefix_len);
     }
 
+    /// Removes the span that starts at `start`, if it has only valid records but not its checksum.
+    /// Returns whether it did.
+    pub fn remove_mismatch(&self, start: u64) -> Result<bool> {
+        self.clear_cache();
+        let is_mismatch = self.find_mismatch(start..start + 1)? == Some(start);
+        if is_mismatch {
+            self.state.lock().spans.retain(|_, span| span.start != start);
+        }
+        Ok(is_mismatch)
+    }
+
     /// Removes the spans that end beyond `len`.
     pub fn truncate(&self, len: u64) -> Result<()> {
         let _guard = self.file_lock.lock();

@@ -148,6 +148,21 @@ impl ArchiveReader {
         self.catalog.segments.add_suspect(offset);
     }
 
+    /// Lets copies and the indexing pass the span of the prefix at `offset`, whose valid records lack their
+    /// checksum, and which no peer supplies. No placeholder can, since the wrong record is unknown.
+    /// The prefix's verification then finds that record, as after the loss of the checksums' file.
+    pub fn discard_span_checksum(&self, offset: u64) -> Result<()> {
+        if self.catalog.checksums.remove_mismatch(offset)? {
+            tracing::warn!(
+                offset,
+                "no peer has this span of the archive; leaving it to the verification"
+            );
+            self.catalog.segments.remove_suspects(offset..offset + 1);
+            self.catalog.record_repair();
+        }
+        Ok(())
+    }
+
     /// Returns the installed hashes if they cover `offset`.
     pub(super) fn find_installed_hashes(&self, offset: u64) -> Option<InstalledHashes> {
         self.get_installed_hashes().filter(|it| offset < it.hashes.get_layout().get_prefix_len())
