@@ -5,7 +5,9 @@
 //!
 //! - [`heads`]: Any number of snapshots and clones reuses no leaf, across elections, restores,
 //!   checkpoints and new heads.
-//! - [`incarnations`]: The rollback of one store, with any disks, reuses no leaf.
+//! - [`incarnations`]: The rollback of one store, with any disks, reuses no leaf, also across a change
+//!   of the voters.
+//! - [`member_restores`]: A restore from data of any age stops the present voters.
 //! - [`regions`]: An even count of voters survives the rollback of a region, or of one memory.
 //! - [`head_writes`]: Delayed, duplicated and pipelined writes never move a head back.
 //! - [`head_transfer`]: A head that moves between stores is in at most one, and never goes back.
@@ -30,6 +32,7 @@ pub mod kept_history;
 pub mod leases;
 pub mod liveness;
 pub mod log;
+pub mod member_restores;
 pub mod migration;
 mod protocol;
 pub mod records;

@@ -6,6 +6,7 @@ use crate::define_model_tests;
 
 const THREE_SLOTS: Config = Config {
     head_stores: &[0, 1, 2],
+    voter_sets: &[],
     max_ballot: 1,
     entry_count: 3,
     restart_count: 0,

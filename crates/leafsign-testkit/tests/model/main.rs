@@ -11,6 +11,8 @@ mod incarnations;
 mod kept_history;
 mod leases;
 mod liveness;
+mod member_restores;
+mod members;
 mod migration;
 mod records;
 mod regions;

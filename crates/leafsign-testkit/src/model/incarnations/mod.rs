@@ -3,6 +3,9 @@
 //! A candidate may hold any log that was ever created, which covers every state of its disk. Leaders
 //! never resign, and every message stays deliverable. A process knows only its incarnation and the
 //! head that it last wrote. No process resumes from a memory snapshot, except in one mutant.
+//!
+//! The voters can change by joint consensus (C1). A candidate counts the voters of its own log, so a
+//! disk from before a change campaigns among the former ones. Removed slots keep voting.
 
 mod state;
 
@@ -17,6 +20,8 @@ pub type IncarnationsModel = Model<State>;
 pub struct Config {
     /// By slot, the store of its head. Store 0 is rolled back once.
     pub head_stores: &'static [u8],
+    /// The bit sets of the voters, before the first change and after each. If it is empty, all slots vote.
+    pub voter_sets: &'static [u8],
     pub max_ballot: Ballot,
     /// The number of entries in all forks together.
     pub entry_count: usize,
@@ -43,6 +48,14 @@ pub enum Mutant {
     CountsReadAsVote,
     /// H11: a proxy write counts as confirmed.
     ConfirmsProxyWrite,
+    /// C1: a joint membership needs only a quorum of its new voters.
+    IgnoresOldVoters,
+    /// C1: a joint membership needs only a quorum of its old voters.
+    IgnoresNewVoters,
+    /// C1: a joint membership needs only plain majorities.
+    CountsUnconfirmedJointVoters,
+    /// C1: a leader appends a membership before the previous one is committed.
+    ChangesBeforeCommit,
     /// A limit: the processes return to the snapshot with their store, and see no clock gap.
     RevertsMemoryWithStore,
 }
@@ -84,5 +97,9 @@ pub enum Action {
         log: Log,
         ballot: Ballot,
         logged_slots: u8,
+    },
+    /// The leader of `log`'s last ballot appends the next membership.
+    ChangeVoters {
+        log: Log,
     },
 }

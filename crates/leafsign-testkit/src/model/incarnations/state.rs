@@ -120,7 +120,10 @@ impl Protocol for State {
                 self.acknowledge_mark(model, slot, mark, writer)
             }
             Action::Append { log, ballot, logged_slots } => {
-                self.append_entry(log, ballot, logged_slots)
+                self.append_entry(log, ballot, logged_slots, Payload::Binding)
+            }
+            Action::ChangeVoters { log } => {
+                self.append_entry(log, log.get_ballot(), 0, Payload::Change)
             }
         }
         if !self.can_append(model.config) {
@@ -137,6 +140,11 @@ impl Protocol for State {
             Property::sometimes("a rolled-back slot is confirmed again", |_, state: &Self| {
                 let SlotState { incarnation, is_confirmed, .. } = state.slots[0];
                 state.rollback == Rollback::Done && incarnation > 0 && is_confirmed
+            }),
+            Property::sometimes("the last voters commit an entry", |model, state: &Self| {
+                let change_count = 2 * model.config.voter_sets.len().saturating_sub(1);
+                let mut entries = state.entries[1..].iter();
+                entries.any(|entry| entry.is_committed && count_changes(entry.log) == change_count)
             }),
             Property::sometimes("two slots elect and commit after a restart", |_, state: &Self| {
                 let [restarted, _, absent, unused, ..] = state.slots;
@@ -203,6 +211,9 @@ impl State {
                 && entry.log.contains(log)
                 && entry.log.get_ballot() == log.get_ballot()
         });
+        if !is_continued && self.can_change_voters(model, log) {
+            actions.push(Action::ChangeVoters { log });
+        }
         let won_ballots = (log.get_ballot() + 1..=model.config.max_ballot)
             .filter(|ballot| self.is_elected(model, last, *ballot));
         let unlogged_slots = (0..MAX_SLOT_COUNT)
@@ -218,6 +229,19 @@ impl State {
         }
     }
 
+    /// The leader has committed an entry of its own, and the latest membership.
+    fn can_change_voters(&self, model: &IncarnationsModel, log: Log) -> bool {
+        let is_settled = |entry: &Entry| {
+            entry.is_committed
+                && log.contains(entry.log)
+                && entry.log.get_ballot() == log.get_ballot()
+                && (count_changes(entry.log) == count_changes(log)
+                    || model.has_mutant(Mutant::ChangesBeforeCommit))
+        };
+        count_changes(log) / 2 + 1 < model.config.voter_sets.len()
+            && self.entries.iter().any(is_settled)
+    }
+
     fn is_elected(&self, model: &IncarnationsModel, last: &Entry, ballot: Ballot) -> bool {
         let election = &self.elections[usize::from(ballot) - 1];
         let mut senders: BySlot<_> = std::array::from_fn(|slot| {
@@ -226,14 +250,14 @@ impl State {
                 && !model.has_mutant(Mutant::IgnoresLaterIncarnation);
             Some(if is_superseded { vote.sender.min(Sender::Unconfirmed) } else { vote.sender })
         });
-        let has_majority = has_majority(model.config, &senders);
+        let has_majority = has_majority(model, last.log, &senders);
         if has_majority && model.has_mutant(Mutant::CountsReadAsVote) {
             for (sender, SlotState { head, .. }) in senders.iter_mut().zip(self.slots) {
                 let would_vote = head.vote <= ballot && last.log.passes(head.mark);
                 *sender = sender.or(would_vote.then_some(Sender::Proxy));
             }
         }
-        has_quorum(model, &senders)
+        has_quorum(model, last.log, &senders)
             || (has_majority && model.has_mutant(Mutant::CountsUnconfirmedVotes))
     }
 
@@ -289,22 +313,33 @@ impl State {
     ) {
         let vote = mark.get_ballot();
         let sender = self.slots[slot].write_head(model, Head { vote, mark }, writer);
+        let logs = Vec::from_iter(self.entries.iter().map(|entry| entry.log));
         for entry in &mut self.entries {
             if entry.is_committed || entry.log.get_ballot() != vote || !mark.contains(entry.log) {
                 continue;
             }
             let senders = &mut entry.acknowledgements;
             senders[slot] = senders[slot].max(Some(sender));
-            if has_quorum(model, senders)
-                || (has_majority(model.config, senders)
-                    && model.has_mutant(Mutant::CountsUnconfirmedAcknowledgements))
-            {
+            // A replica counts the voters of its log's end, which can be any later entry of the ballot.
+            let mut ends =
+                logs.iter().filter(|end| end.get_ballot() == vote && end.contains(entry.log));
+            if ends.any(|end| {
+                has_quorum(model, *end, senders)
+                    || (has_majority(model, *end, senders)
+                        && model.has_mutant(Mutant::CountsUnconfirmedAcknowledgements))
+            }) {
                 (entry.is_committed, entry.acknowledgements) = (true, Default::default());
             }
         }
     }
 
-    fn append_entry(&mut self, log: Log, ballot: Ballot, logged_slots: u8) {
+    fn append_entry(
+        &mut self,
+        log: Log,
+        ballot: Ballot,
+        logged_slots: u8,
+        create_payload: fn(u8) -> Payload,
+    ) {
         let last = self.entries.iter().find(|entry| entry.log == log).expect("the log was created");
         let mut incarnations = last.incarnations;
         list_bits(logged_slots).for_each(|slot| incarnations[slot] = self.slots[slot].incarnation);
@@ -312,7 +347,7 @@ impl State {
             self.elections[usize::from(ballot) - 1] =
                 Election { is_won: true, ..Election::default() };
         }
-        let log = log.append_entry(ballot, Payload::Binding(self.entries.len() as u8));
+        let log = log.append_entry(ballot, create_payload(self.entries.len() as u8));
         self.entries.push(Entry { log, incarnations, ..Entry::default() });
     }
 }
@@ -338,14 +373,45 @@ impl SlotState {
     }
 }
 
-fn has_majority(config: Config, senders: &BySlot<Option<Sender>>) -> bool {
-    is_majority(senders.iter().flatten().count(), config.head_stores.len())
+fn count_changes(log: Log) -> usize {
+    log.list_payloads().filter(|payload| matches!(payload, Payload::Change(_))).count()
+}
+
+/// Returns the old and the new voters of `log`'s membership, which differ only in a joint one.
+fn get_voter_sets(model: &IncarnationsModel, log: Log) -> [u8; 2] {
+    let (Config { head_stores, voter_sets, .. }, change_count) = (model.config, count_changes(log));
+    let get_voters = |index| *voter_sets.get(index).unwrap_or(&((1 << head_stores.len()) - 1));
+    match [change_count / 2, change_count.div_ceil(2)].map(get_voters) {
+        [_, new] if model.has_mutant(Mutant::IgnoresOldVoters) => [new; 2],
+        [old, _] if model.has_mutant(Mutant::IgnoresNewVoters) => [old; 2],
+        sets => sets,
+    }
+}
+
+fn has_majority(model: &IncarnationsModel, log: Log, senders: &BySlot<Option<Sender>>) -> bool {
+    get_voter_sets(model, log).into_iter().all(|voters| {
+        let counted = list_bits(voters).filter(|slot| senders[*slot].is_some());
+        is_majority(counted.count(), voters.count_ones() as usize)
+    })
+}
+
+fn has_quorum(model: &IncarnationsModel, log: Log, senders: &BySlot<Option<Sender>>) -> bool {
+    match get_voter_sets(model, log) {
+        [old, new] if old != new && model.has_mutant(Mutant::CountsUnconfirmedJointVoters) => {
+            has_majority(model, log, senders)
+        }
+        sets => sets.into_iter().all(|voters| is_quorum_of_set(model, voters, senders)),
+    }
 }
 
 /// H10. The ledger also requires a majority without the proxy writes, which only adds durability.
-fn has_quorum(model: &IncarnationsModel, senders: &BySlot<Option<Sender>>) -> bool {
-    let stores = model.config.head_stores;
-    let slots = 0..stores.len();
+fn is_quorum_of_set(
+    model: &IncarnationsModel,
+    voters: u8,
+    senders: &BySlot<Option<Sender>>,
+) -> bool {
+    let (stores, slots) = (model.config.head_stores, list_bits(voters));
+    let voter_count = voters.count_ones() as usize;
     let survives_rollback_of = |suspect_slot: usize| {
         let is_rolled_back = |slot: usize| match model.has_mutant(Mutant::IgnoresSharedStores) {
             true => slot == suspect_slot,
@@ -354,9 +420,15 @@ fn has_quorum(model: &IncarnationsModel, senders: &BySlot<Option<Sender>>) -> bo
         let remaining = slots.clone().filter(|slot| {
             senders[*slot].is_some_and(|it| it == Sender::Confirmed || !is_rolled_back(*slot))
         });
-        is_majority(remaining.count(), stores.len())
+        is_majority(remaining.count(), voter_count)
     };
-    slots.clone().all(|slot| senders[slot] > Some(Sender::Proxy))
+    let own_count = slots.clone().filter(|slot| senders[*slot] > Some(Sender::Proxy)).count();
+    let store_bits = slots.clone().fold(0u8, |bits, slot| bits | 1 << stores[slot]);
+    // Two majorities of an even count share two voters, of which one store holds at most one.
+    let shares_two_stores =
+        voter_count.is_multiple_of(2) && store_bits.count_ones() == voters.count_ones();
+    own_count == voter_count
+        || (shares_two_stores && is_majority(own_count, voter_count))
         || slots.clone().all(survives_rollback_of)
 }
 
