@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use leafsign_protocol::Slot;
+use leafsign_protocol::{MAX_REPLICA_COUNT, Slot, SlotSet};
 
 use crate::consensus;
-use crate::reservations::StoreLayout;
+use crate::reservations::{StoreLayout, compute_store_id};
 use crate::state::CLUSTER_VERSION;
 use crate::storage::StorageOptions;
 use crate::timing::Timing;
@@ -14,7 +14,8 @@ use crate::vault::KeyEncryptionKey;
 #[derive(Clone, Debug)]
 pub struct ReplicaConfig {
     pub slot: Slot,
-    pub replica_count: u8,
+    /// The replicas of a bootstrap or a new generation. Otherwise the log and the records name them.
+    pub slots: SlotSet,
     pub key_encryption_key: KeyEncryptionKey,
     pub timing: Timing,
     /// Whether a follower counts fsync acknowledgements itself, which saves its signers a round trip.
@@ -28,7 +29,7 @@ pub struct ReplicaConfig {
     pub log_retention_len: u64,
     /// With less free space on a majority of the replicas, the ledger binds no new request.
     pub min_free_bytes: u64,
-    /// The URLs of the reservation stores: one or three.
+    /// The URLs of the reservation stores: 1 to 7.
     pub reservation_stores: Vec<String>,
     /// By slot, the index of the store that holds its head. If it is empty, the slots take turns.
     pub head_stores: Vec<usize>,
@@ -68,10 +69,11 @@ impl Default for Policy {
 }
 
 impl ReplicaConfig {
+    /// Configures the first `replica_count` slots.
     pub fn new(slot: Slot, replica_count: u8, key_encryption_key: KeyEncryptionKey) -> Self {
         Self {
             slot,
-            replica_count,
+            slots: SlotSet::from_count(replica_count),
             key_encryption_key,
             timing: Timing::default(),
             follower_commit: true,
@@ -88,13 +90,29 @@ impl ReplicaConfig {
 
     /// Returns the stores of a cold start, and of a replica whose log names none.
     pub fn get_store_layout(&self) -> StoreLayout {
-        StoreLayout::new(&self.reservation_stores, &self.head_stores, self.replica_count)
+        StoreLayout::new(&self.reservation_stores, &self.head_stores, self.slots)
+    }
+
+    /// Returns these settings for the replicas `slots`. One that is not configured keeps its store in
+    /// `recorded_head_urls`, if that store is configured.
+    pub(crate) fn with_slots(&self, slots: SlotSet, recorded_head_urls: &[String]) -> Self {
+        let (layout, urls) = (self.get_store_layout(), &self.reservation_stores);
+        let choose_store = |index: usize| {
+            let url = layout.find_head_url(Slot(index as u8)).or(recorded_head_urls.get(index));
+            let store_id = url.map(|url| compute_store_id(url));
+            let position = urls.iter().position(|url| Some(compute_store_id(url)) == store_id);
+            position.unwrap_or(index % urls.len())
+        };
+        Self {
+            slots,
+            head_stores: (0..slots.get_end()).map(choose_store).collect(),
+            ..self.clone()
+        }
     }
 
     pub(crate) fn get_consensus_config(&self) -> consensus::Config {
         let election_timeout = Duration::from_millis(self.timing.election_timeout_ms);
         consensus::Config {
-            replica_count: self.replica_count,
             heartbeat_interval: election_timeout / 16,
             suspicion_timeout: election_timeout * 3 / 10,
             election_timeout,
@@ -102,24 +120,16 @@ impl ReplicaConfig {
         }
     }
 
-    pub(crate) fn list_slots(&self) -> impl Iterator<Item = Slot> + use<> {
-        (0..self.replica_count).map(Slot)
-    }
-
-    pub(crate) fn list_peer_slots(&self) -> impl Iterator<Item = Slot> {
-        self.list_slots().filter(|slot| *slot != self.slot)
-    }
-
     /// Returns a description of the first invalid setting.
     pub(crate) fn find_error(&self) -> Option<String> {
-        if self.replica_count.is_multiple_of(2) || self.slot.0 >= self.replica_count {
+        if self.slots.len() > MAX_REPLICA_COUNT || !self.slots.contains(self.slot) {
             return Some(format!(
-                "slot {} of {} replicas is invalid: use an odd number of replicas, and a slot below it",
-                self.slot.0, self.replica_count
+                "the replicas are {}: list 1 to {MAX_REPLICA_COUNT}, including {}",
+                self.slots, self.slot
             ));
         }
         let urls = &self.reservation_stores;
-        if let Err(cause) = StoreLayout::check_stores(urls, &self.head_stores, self.replica_count) {
+        if let Err(cause) = StoreLayout::check_stores(urls, &self.head_stores, self.slots) {
             return Some(cause);
         }
         let timing = &self.timing;

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use leafsign_protocol::{MAX_REPLICA_COUNT, REMOVED_ADDRESS, SlotSet};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -70,13 +71,17 @@ pub fn resolve_path(config_path: &Path, path: &mut PathBuf) {
     *path = config_path.parent().unwrap_or(Path::new("")).join(&*path);
 }
 
-/// Checks that `addresses`, the `ledgers` field of `config_path`, lists 3 or 5 `host:port` pairs.
+/// Checks that `addresses`, the `ledgers` field of `config_path`, lists `host:port` for 1 to 7
+/// slots, and [`REMOVED_ADDRESS`] for the others.
 pub fn check_ledger_addresses(config_path: &Path, addresses: &[String]) -> Result<(), ConfigError> {
     let fail = |problem| Err(ConfigError::for_field(config_path, "ledgers", problem));
-    if ![3, 5].contains(&addresses.len()) {
-        return fail(format!("it has {} addresses; list 3 or 5, in slot order", addresses.len()));
+    let count = SlotSet::from_addresses(addresses).len();
+    if !(1..=MAX_REPLICA_COUNT).contains(&count) {
+        return fail(format!(
+            "it has {count} addresses; list 1 to {MAX_REPLICA_COUNT}, in slot order"
+        ));
     }
-    for (index, address) in addresses.iter().enumerate() {
+    for (index, address) in addresses.iter().enumerate().filter(|(_, it)| *it != REMOVED_ADDRESS) {
         let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
             !host.is_empty() && !host.contains(['/', ' ']) && port.parse::<u16>().is_ok()
         });

@@ -23,10 +23,12 @@ pub mod operation;
 pub mod operator;
 mod profile;
 mod refusal;
+mod replica_change;
 pub mod request_id;
 mod secret;
 mod sectors;
 pub mod signer;
+mod slots;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -38,8 +40,10 @@ pub use expected_key::ExpectedKey;
 pub use ids::*;
 pub use profile::DeviceProfile;
 pub use refusal::{ErrorCode, MIN_SECRET_DIGIT_COUNT, Refusal, redact_secrets};
+pub use replica_change::{MembershipStatus, ReplicaChange};
 pub use secret::derive_secret;
 pub use sectors::{MAX_GENERATION, Sectors};
+pub use slots::{MAX_REPLICA_COUNT, REMOVED_ADDRESS, ReplicaSet, SlotSet};
 
 /// The index of a leaf within its tree (`q` in RFC 8554).
 pub type TreeLeafIndex = u32;

@@ -107,6 +107,9 @@ pub enum OperatorRequest {
     AcceptLostRecords {
         ranges: Vec<std::ops::Range<u64>>,
     },
+    /// Answered with `Done` once the log holds the change, which the leaders then carry out. From cluster
+    /// version 5 on.
+    ChangeReplicas(crate::ReplicaChange),
 }
 
 impl OperatorRequest {
@@ -206,6 +209,8 @@ pub struct MoveOptions {
     pub head_stores: Vec<usize>,
     /// Only an earlier release's command sets it. It is refused.
     pub are_stores_lost: bool,
+    /// The replicas that `head_stores` is for. By default those that the receiver knows.
+    pub slots: Appended<Option<crate::SlotSet>>,
 }
 
 /// What the operator says of the reservation stores.
@@ -396,6 +401,9 @@ pub struct ReplicaStatus {
     /// The bytes of records whose loss an operator has accepted.
     #[serde(default)]
     pub accepted_loss_len: Appended<u64>,
+    /// `None` from wire version 5.
+    #[serde(default)]
+    pub membership: Appended<Option<crate::MembershipStatus>>,
 }
 
 /// A replica's verification of the archive's records from before cluster version 4.

@@ -266,6 +266,8 @@ pub struct HeartbeatReply {
     pub revocations: Appended<Vec<RevokedCertificates>>,
     /// `None` from wire version 5.
     pub details: Appended<Option<ReplyDetails>>,
+    /// `None` from wire version 5, and while only the replica's configuration names any.
+    pub replicas: Appended<Option<std::sync::Arc<crate::ReplicaSet>>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -26,7 +26,7 @@ pub struct SignerConfig {
     pub data_dir: PathBuf,
     /// `host:port` of the plain-HTTP Prometheus endpoint.
     pub metrics_listen: Option<String>,
-    /// `host:port` of each replica, in slot order.
+    /// `host:port` of each replica, by slot. The signer learns later changes from the ledger.
     pub ledgers: Vec<String>,
     /// Cores to use; all available ones by default.
     pub threads: Option<NonZero<u16>>,
@@ -99,14 +99,14 @@ impl SignerConfig {
     }
 
     pub(crate) fn to_core_config(&self) -> CoreConfig {
-        let defaults =
-            CoreConfig::new(&self.name, self.ledgers.len() as u8, self.get_thread_count());
+        let defaults = CoreConfig::new(&self.name, 0, self.get_thread_count());
         CoreConfig {
             max_pause: self.max_pause_ms.map_or(defaults.max_pause, Duration::from_millis),
             max_clock_error: (self.max_clock_error_ms)
                 .map_or(defaults.max_clock_error, Duration::from_millis),
             min_lease_len: self.min_lease_len.unwrap_or(defaults.min_lease_len),
             queue_capacity: self.queue_capacity.unwrap_or(defaults.queue_capacity),
+            slots: leafsign_protocol::SlotSet::from_addresses(&self.ledgers),
             ..defaults
         }
     }

@@ -18,7 +18,7 @@ use leafsign_protocol::operation::CallIdentity;
 use leafsign_protocol::operator::RevokedCertificates;
 use leafsign_protocol::signer::{ReplicaFrame, ReplicaMessage, SignRequest, SignerMessage};
 use leafsign_protocol::{SessionId, Slot, TokenHash};
-use leafsign_transport::{Credentials, Link};
+use leafsign_transport::{Credentials, Link, ReplicaLinks};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 
@@ -47,7 +47,7 @@ pub(crate) struct Engine {
     credentials: Arc<Credentials>,
     /// Of the HTTPS API.
     listen_address: SocketAddr,
-    pub links: Vec<Link>,
+    pub links: ReplicaLinks,
     pub pool: Pool<SignTask>,
     pub polls: PollQueue,
     pub page_thread: PageThread,
@@ -108,12 +108,13 @@ impl Engine {
         let core = Core::new(core_config, saved, SessionId(generate_random()), read_clocks());
         let page_thread = PageThread::start()?;
         let engine = Arc::new_cyclic(|this: &Weak<Self>| {
-            let connect = |(slot, address): (Slot, &String)| {
-                let (frame_engine, reset_engine) = (this.clone(), this.clone());
+            let (link_engine, link_credentials) = (this.clone(), credentials.clone());
+            let connect = move |slot: Slot, address: String| {
+                let (frame_engine, reset_engine) = (link_engine.clone(), link_engine.clone());
                 Link::connect_with_resets(
-                    address.clone(),
+                    address,
                     slot,
-                    credentials.clone(),
+                    link_credentials.clone(),
                     move |frame| {
                         _ = frame_engine
                             .upgrade()
@@ -137,7 +138,7 @@ impl Engine {
                     next_sweep_at: Duration::ZERO,
                 }
                 .into(),
-                links: (0..).map(Slot).zip(&config.ledgers).map(connect).collect(),
+                links: ReplicaLinks::new(&config.ledgers, None, connect),
                 pool: Pool::new(thread_count),
                 polls: PollQueue::new(count_runtime_threads(thread_count)),
                 page_thread,
@@ -229,6 +230,14 @@ impl Engine {
         }
     }
 
+    /// Follows a change of the configuration's `ledgers`.
+    pub fn set_ledger_addresses(&self, addresses: &[String]) {
+        self.links.set_configured_addresses(addresses);
+        self.handle_input(Input::ConfiguredSlots(leafsign_protocol::SlotSet::from_addresses(
+            addresses,
+        )));
+    }
+
     fn handle_frame(&self, slot: Slot, frame: &Bytes) {
         if frame.len() <= MAX_INLINE_REPLY_BYTES || !ReplicaFrame::is_admin_reply(frame) {
             return self.decode_frame(slot, frame);
@@ -240,10 +249,12 @@ impl Engine {
     fn decode_frame(&self, slot: Slot, frame: &Bytes) {
         match leafsign_protocol::decode::<ReplicaFrame>(frame) {
             Ok(frame) => {
-                if let ReplicaMessage::Heartbeat(reply) = &frame.message {
-                    self.enforce_revocations(&reply.revocations.0);
-                }
-                self.handle_input(Input::Frame { slot, frame })
+                let ReplicaMessage::Heartbeat(reply) = &frame.message else {
+                    return self.handle_input(Input::Frame { slot, frame });
+                };
+                self.enforce_revocations(&reply.revocations.0);
+                self.handle_input(Input::Frame { slot, frame });
+                self.links.set_replicas(&self.read_core(|core| core.get_replicas().clone()));
             }
             Err(error) => tracing::warn!(%slot, %error, "ignoring a frame"),
         }
@@ -256,7 +267,7 @@ impl Engine {
             return;
         }
         revocations.iter().for_each(|revoked| self.credentials.add_revocations(revoked));
-        for link in self.links.iter().filter(|link| link.close_if_revoked()) {
+        for link in self.links.list_links().iter().filter(|link| link.close_if_revoked()) {
             self.handle_input(Input::LinkReset(link.get_slot()));
         }
     }
@@ -314,9 +325,9 @@ impl Engine {
     fn perform_action(&self, action: Action, caller: Option<Caller>) -> Option<SignTask> {
         match (action, caller) {
             (Action::Send { slot, mut message }, _) => {
-                let link = &self.links[usize::from(slot.0)];
+                let link = self.links.find_link(slot)?;
                 if let SignerMessage::Heartbeat(heartbeat) = &mut message {
-                    heartbeat.details.0.get_or_insert_default().address = self.find_address(link);
+                    heartbeat.details.0.get_or_insert_default().address = self.find_address(&link);
                 }
                 link.send(leafsign_protocol::encode(&message), message.get_priority());
             }

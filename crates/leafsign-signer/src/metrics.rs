@@ -138,7 +138,7 @@ impl Collector for StateCollector {
             let encoder = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
             ConstCounter::new(value).encode(encoder)?;
         }
-        LinkCollector::new(&self.engine.links).encode_metrics(&mut encoder)?;
+        LinkCollector::new(&self.engine.links.list_links()).encode_metrics(&mut encoder)?;
         StageCollector(core.stages).encode(encoder)
     }
 }

@@ -55,9 +55,7 @@ async fn serve(
         .map_err(SignerError::Thread)?;
     let (follower, config_path) = (engine.clone(), config_path.to_owned());
     tokio::spawn(async move {
-        let update_links = |addresses: &[String]| {
-            follower.links.iter().for_each(|link| link.select_address(addresses))
-        };
+        let update_links = |addresses: &[String]| follower.set_ledger_addresses(addresses);
         follow_ledger_addresses(&config_path, update_links).await
     });
     let metrics = Arc::new(Metrics::new(engine.clone(), credentials.clone()));

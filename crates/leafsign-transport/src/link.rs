@@ -151,11 +151,8 @@ impl Link {
         }
     }
 
-    /// Calls [`Self::set_address`] with this link's element of `addresses`, which are in slot order.
-    pub fn select_address(&self, addresses: &[String]) {
-        if let Some(address) = addresses.get(usize::from(self.shared.slot.0)) {
-            self.set_address(address);
-        }
+    pub fn get_address(&self) -> String {
+        self.shared.address.lock().clone()
     }
 
     /// Returns why the latest failed attempt or connection failed.

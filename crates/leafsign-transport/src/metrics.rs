@@ -39,7 +39,7 @@ const PATH_NAMES: [(Option<Path>, &str); 4] = [
 pub struct LinkCollector(Vec<(String, Option<LinkStatus>)>);
 
 impl LinkCollector {
-    pub fn new(links: &[Link]) -> Self {
+    pub fn new(links: &[std::sync::Arc<Link>]) -> Self {
         Self(
             links
                 .iter()

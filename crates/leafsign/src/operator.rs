@@ -15,8 +15,8 @@ use leafsign_protocol::operator::{
     OperatorError, OperatorFrame, OperatorReply, OperatorReplyFrame, OperatorRequest, ReplicaStatus,
 };
 use leafsign_protocol::signer::Readiness;
-use leafsign_protocol::{Slot, decode, encode};
-use leafsign_transport::{Credentials, Link, Role, TlsFiles};
+use leafsign_protocol::{REMOVED_ADDRESS, ReplicaSet, Slot, decode, encode};
+use leafsign_transport::{Credentials, Link, ReplicaLinks, Role, TlsFiles};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -55,9 +55,12 @@ pub struct OperatorConfig {
 
 pub struct Operator {
     pub config_path: PathBuf,
-    pub addresses: Vec<String>,
     pub timeout: Duration,
-    links: Vec<Link>,
+    links: ReplicaLinks,
+    /// By slot.
+    configured_addresses: Vec<String>,
+    /// The latest that a replica has reported.
+    replicas: Mutex<ReplicaSet>,
     pending: Arc<Mutex<HashMap<u64, oneshot::Sender<OperatorReplyFrame>>>>,
     next_sequence: AtomicU64,
 }
@@ -104,9 +107,10 @@ impl Operator {
         }
 
         let pending = Arc::new(Mutex::new(HashMap::<u64, oneshot::Sender<_>>::new()));
-        let connect = |(slot, address): (u8, &String)| {
-            let pending = pending.clone();
-            Link::connect(address.clone(), Slot(slot), credentials.clone(), move |frame| {
+        let link_pending = pending.clone();
+        let connect = move |slot: Slot, address: String| {
+            let pending = link_pending.clone();
+            Link::connect(address, slot, credentials.clone(), move |frame| {
                 if let Ok(reply) = decode::<OperatorReplyFrame>(&frame)
                     && let Some(sender) = pending.lock().remove(&reply.sequence)
                 {
@@ -114,22 +118,63 @@ impl Operator {
                 }
             })
         };
-        let links: Vec<_> = (0..).zip(&config.ledgers).map(connect).collect();
-        let lookups = config.ledgers.iter().map(|address| resolve_address(address));
+        let operator = Self {
+            config_path: config_path.to_owned(),
+            timeout,
+            links: ReplicaLinks::new(&config.ledgers, None, connect),
+            configured_addresses: config.ledgers,
+            replicas: Mutex::default(),
+            pending,
+            next_sequence: 0.into(),
+        };
+        operator.wait_for_first_attempts().await;
+        Ok(operator)
+    }
+
+    /// Also dials `addresses`, which are by slot, unless the file or the ledger says otherwise.
+    pub fn add_addresses(&self, addresses: &[String]) {
+        let mut merged = self.configured_addresses.clone();
+        merged.extend(addresses.iter().skip(merged.len()).cloned());
+        self.links.set_configured_addresses(&merged);
+    }
+
+    /// Returns the replicas in slot order. They follow those that [`Self::get_statuses`] has shown.
+    pub fn list_slots(&self) -> Vec<Slot> {
+        self.links.list_links().iter().map(|link| link.get_slot()).collect()
+    }
+
+    pub fn find_address(&self, slot: Slot) -> Option<String> {
+        Some(self.links.find_link(slot)?.get_address())
+    }
+
+    /// Returns the addresses by slot, like a configuration's `ledgers`, once a replica has reported them.
+    pub async fn list_addresses(&self) -> anyhow::Result<Vec<String>> {
+        self.call_cluster(|| OperatorRequest::GetStatus).await?;
+        let slots =
+            self.get_statuses().await.into_iter().flatten().filter_map(|it| it.membership.0);
+        let end = slots
+            .map(|it| it.replicas.slots.get_end())
+            .fold(self.configured_addresses.len(), usize::max);
+        let addresses = (0..end).map(|index| self.find_address(Slot(index as u8)));
+        Ok(addresses.map(|address| address.unwrap_or_else(|| REMOVED_ADDRESS.into())).collect())
+    }
+
+    async fn wait_for_first_attempts(&self) {
+        let links = self.links.list_links();
+        let addresses = Vec::from_iter(links.iter().map(|link| link.get_address()));
+        let lookups = addresses.iter().map(|address| resolve_address(address));
         // The links report a lookup that fails.
         let _ = tokio::time::timeout(LOOKUP_TIMEOUT, futures_util::future::join_all(lookups)).await;
         let start_time = Instant::now();
-        let is_pending = |link: &Link| !link.is_connected() && link.get_last_error().is_none();
+        let is_pending = |link: &Arc<Link>| !link.is_connected() && link.get_last_error().is_none();
         while links.iter().any(is_pending) && start_time.elapsed() < CONNECT_TIMEOUT {
             sleep(POLL_INTERVAL).await;
         }
-        let (config_path, addresses) = (config_path.to_owned(), config.ledgers);
-        Ok(Self { config_path, addresses, timeout, links, pending, next_sequence: 0.into() })
     }
 
     /// Returns the wire version of the link to `slot`, or `None` while it is down.
     pub fn get_wire_version(&self, slot: Slot) -> Option<u32> {
-        self.links[usize::from(slot.0)].get_wire_version()
+        self.links.find_link(slot)?.get_wire_version()
     }
 
     /// Sends `request` once to `slot`, and waits while that connection lasts.
@@ -138,7 +183,9 @@ impl Operator {
         slot: Slot,
         request: OperatorRequest,
     ) -> Result<OperatorReply, CallError> {
-        let link = &self.links[usize::from(slot.0)];
+        let Some(link) = self.links.find_link(slot) else {
+            return Err(CallError::Unreachable("`ledgers` has no address for it".into()));
+        };
         let Some(connection_number) = link.get_connection_number() else {
             let cause = link.get_last_error().unwrap_or_else(|| "no answer".into());
             return Err(CallError::Unreachable(cause));
@@ -177,15 +224,14 @@ impl Operator {
         let start_time = Instant::now();
         let (mut reason, mut printed_reason) = (None, None);
         loop {
-            for link in &self.links {
+            for mut slot in self.list_slots() {
                 // A replica that is still opening its disk accepts connections but drops frames.
-                let mut slot = link.get_slot();
                 if self.get_status(slot).await.is_err() {
                     continue;
                 }
                 let mut result = self.call_replica(slot, create_request()).await;
                 if let Err(CallError::Replica(OperatorError::Redirect(target))) = result {
-                    ensure!(usize::from(target.0) < self.links.len(), "`ledgers` lacks {target}");
+                    ensure!(self.find_address(target).is_some(), "`ledgers` lacks {target}");
                     slot = target;
                     result = self.call_replica(slot, create_request()).await;
                 }
@@ -200,7 +246,7 @@ impl Operator {
             }
             let text = match reason.take() {
                 Some(reason) => self.insert_config_path(&reason),
-                None => describe_failures(&self.get_statuses().await),
+                None => describe_failures(&self.get_slot_statuses().await),
             };
             if start_time.elapsed() >= self.timeout {
                 return Err(anyhow!(text).context(format!("gave up after {:?}", self.timeout)));
@@ -209,6 +255,20 @@ impl Operator {
                 eprintln!("waiting: {}", printed_reason.insert(text));
             }
             sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Like [`Self::call_cluster`], for a request whose repetition is harmless: it also waits out a lost reply.
+    pub async fn call_cluster_again(
+        &self,
+        create_request: impl Fn() -> OperatorRequest,
+    ) -> anyhow::Result<(Slot, OperatorReply)> {
+        let start_time = Instant::now();
+        loop {
+            match self.call_cluster(&create_request).await {
+                Err(error) if error.is::<CallError>() && start_time.elapsed() < self.timeout => {}
+                result => return result,
+            }
         }
     }
 
@@ -247,8 +307,20 @@ impl Operator {
 
     /// Returns each replica's status, or why it has none, in slot order.
     pub async fn get_statuses(&self) -> Vec<anyhow::Result<ReplicaStatus>> {
-        let requests = self.links.iter().map(|link| self.get_status(link.get_slot()));
-        futures_util::future::join_all(requests).await
+        self.get_slot_statuses().await.into_iter().map(|(_, result)| result).collect()
+    }
+
+    /// Like [`Self::get_statuses`], with each slot. It asks again if a status shows other replicas.
+    pub async fn get_slot_statuses(&self) -> Vec<(Slot, anyhow::Result<ReplicaStatus>)> {
+        loop {
+            let slots = self.list_slots();
+            let requests = slots.iter().map(async |slot| (*slot, self.get_status(*slot).await));
+            let statuses = futures_util::future::join_all(requests).await;
+            if self.list_slots() == slots {
+                return statuses;
+            }
+            self.wait_for_first_attempts().await;
+        }
     }
 
     /// Rewrites the commands in a replica's `text` so that they run as they are.
@@ -257,18 +329,26 @@ impl Operator {
         text.replace("--operator-config operator.toml", &option)
     }
 
-    async fn get_status(&self, slot: Slot) -> anyhow::Result<ReplicaStatus> {
-        match self.call_replica(slot, OperatorRequest::GetStatus).await {
+    pub async fn get_status(&self, slot: Slot) -> anyhow::Result<ReplicaStatus> {
+        let status = match self.call_replica(slot, OperatorRequest::GetStatus).await {
             Err(CallError::NoReply(_)) => bail!("connected, but no answer; it may be starting"),
-            result => Ok(*expect_reply!(result?, Status)?),
+            result => *expect_reply!(result?, Status)?,
+        };
+        let mut latest = self.replicas.lock();
+        if let Some(replicas) = status.membership.0.as_ref().map(|it| &it.replicas)
+            && replicas.is_logged()
+            && replicas.get_rank() >= latest.get_rank()
+        {
+            latest.clone_from(replicas);
+            self.links.set_replicas(replicas);
         }
+        Ok(status)
     }
 }
 
-fn describe_failures(statuses: &[anyhow::Result<ReplicaStatus>]) -> String {
-    let failures = (0..)
-        .map(Slot)
-        .zip(statuses)
+fn describe_failures(statuses: &[(Slot, anyhow::Result<ReplicaStatus>)]) -> String {
+    let failures = statuses
+        .iter()
         .filter_map(|(slot, status)| status.as_ref().err().map(|error| format!("{slot}: {error}")));
     format!("no replica answers ({})", failures.collect::<Vec<_>>().join("; "))
 }

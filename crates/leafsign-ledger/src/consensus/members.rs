@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use leafsign_protocol::{ReplicaId, is_mutant};
+use leafsign_protocol::{ReplicaId, Slot, SlotSet, is_mutant};
 use serde::{Deserialize, Serialize};
 
 use super::confirmation::{Confirmation, is_confirmed_quorum};
@@ -21,6 +21,15 @@ impl Members {
 
     pub fn is_voter(&self, id: ReplicaId) -> bool {
         self.voter_sets.iter().any(|voters| voters.contains(&id))
+    }
+
+    /// Returns the slots that have a voter in any set.
+    pub fn get_slots(&self) -> SlotSet {
+        self.voter_sets.iter().flatten().map(|id| id.slot).collect()
+    }
+
+    pub fn is_joint(&self) -> bool {
+        self.voter_sets.len() > 1
     }
 
     /// Returns whether `id` is a voter whose promotion is finished.
@@ -53,13 +62,24 @@ impl Members {
         !self.voter_sets.is_empty() && self.voter_sets.iter().all(has_quorum)
     }
 
-    /// Returns the joint membership in which `id` replaces its slot's voter.
+    /// Returns the joint membership in which `id` becomes its slot's only voter.
     pub(super) fn with_promotion(&self, id: ReplicaId) -> Self {
+        self.start_joint_change(id.slot, Some(id))
+    }
+
+    /// Returns the joint membership in which `slot` loses its voter.
+    pub(super) fn with_removal(&self, slot: Slot) -> Self {
+        self.start_joint_change(slot, None)
+    }
+
+    fn start_joint_change(&self, slot: Slot, new_voter: Option<ReplicaId>) -> Self {
         let [voters] = self.voter_sets.as_slice() else {
-            panic!("a promotion cannot start during a joint change");
+            panic!("a change of {slot} cannot start during a joint change");
         };
-        let others = voters.iter().copied().filter(|voter| voter.slot != id.slot);
-        Self { voter_sets: vec![voters.clone(), others.chain([id]).collect()] }
+        let others = voters.iter().copied().filter(|voter| voter.slot != slot);
+        let new_voters = BTreeSet::from_iter(others.chain(new_voter));
+        assert!(!new_voters.is_empty(), "{slot} has the last voter");
+        Self { voter_sets: vec![voters.clone(), new_voters] }
     }
 
     /// Returns the membership that finishes a joint change, if this is one.

@@ -31,7 +31,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use leafsign_protocol::{Ballot, Mark, Priority, ReplicaId, Slot, is_mutant};
+use leafsign_protocol::{Ballot, Mark, Priority, ReplicaId, Slot, SlotSet, is_mutant};
 use serde::{Deserialize, Serialize};
 
 use self::acknowledgements::Acknowledgements;
@@ -49,7 +49,6 @@ use crate::reservations::{HeadUpdate, StoredHead};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
-    pub replica_count: u8,
     pub heartbeat_interval: Duration,
     /// Silence of the leader after which a follower votes for the leader's successor, and of a
     /// quorum after which the leader does. The peers' jitter lengthens it.
@@ -74,6 +73,8 @@ pub struct Raft {
     /// The last head of each other slot that this process has written (H11).
     proxied_heads: BTreeMap<Slot, StoredHead>,
     permissions: Permissions,
+    /// The slots that get the log even without a voter.
+    learner_slots: SlotSet,
     log: Log,
     /// Counts truncations, so that the sync of a removed entry acknowledges nothing.
     log_generation: u64,
@@ -215,6 +216,7 @@ impl Raft {
             incarnation: OwnIncarnation::new(id.nonce),
             proxied_heads: BTreeMap::new(),
             permissions: Permissions::default(),
+            learner_slots: SlotSet::default(),
             log_generation: 0,
             durable_count: log.get_next_index(),
             commit_count: logged_commits.fold(log.get_first_index(), u64::max),
@@ -381,6 +383,14 @@ impl Raft {
         self.permissions = permissions;
     }
 
+    /// Names the slots that get the log even without a voter. A slot that is being removed must not be
+    /// among them: with the entry that removes it, it would refuse its vote and could not campaign.
+    pub fn set_learner_slots(&mut self, now: Duration, slots: SlotSet) {
+        if std::mem::replace(&mut self.learner_slots, slots) != slots {
+            self.update_followers(now);
+        }
+    }
+
     /// Takes the ID and the vote of `head`, whichever process wrote it. `nonce` names the new
     /// incarnation, and must differ from all earlier ones.
     pub fn adopt_head(&mut self, now: Duration, head: StoredHead, nonce: u64) {
@@ -542,8 +552,12 @@ impl Raft {
     }
 
     fn list_peer_slots(&self) -> impl Iterator<Item = Slot> + use<> {
-        let own_slot = self.id.slot;
-        (0..self.config.replica_count).map(Slot).filter(move |slot| *slot != own_slot)
+        let voter_slots = self.log.get_members().get_slots();
+        self.learner_slots
+            .iter()
+            .fold(voter_slots, SlotSet::with_slot)
+            .without_slot(self.id.slot)
+            .iter()
     }
 
     fn send_control(&mut self, to: Slot, message: Message) {

@@ -1,4 +1,4 @@
-//! The leader's streams of appends, its heartbeats, and the promotion of new IDs.
+//! The leader's streams of appends, its heartbeats, and its changes of the voters.
 //!
 //! A link is reliable until it resets, so no append is sent again for being late. A follower
 //! rejects the first append after a gap, and only that restarts its stream.
@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use leafsign_flow::{DelayWindow, Permit};
-use leafsign_protocol::{Ballot, Mark, Priority, ReplicaId, Slot};
+use leafsign_protocol::{Ballot, Mark, Priority, ReplicaId, Slot, SlotSet};
 
 use super::election::get_next_ballot;
 use super::{Entry, Members, Message, Output, Raft};
@@ -27,6 +27,8 @@ pub(super) struct Replication {
     /// Until then, it leads even without a quorum.
     earliest_resignation_at: Duration,
     followers: BTreeMap<Slot, Follower>,
+    /// See [`Raft::set_target_slots`].
+    target_slots: Option<SlotSet>,
 }
 
 #[derive(Clone, Debug)]
@@ -76,14 +78,38 @@ impl Raft {
             "ballot {vote:?} already has the entry at {last:?}"
         );
         let first_index = self.log.get_next_index();
+        self.replication = Some(Replication {
+            first_index,
+            next_heartbeat_at: now,
+            heartbeat_count: 0,
+            earliest_resignation_at: Duration::ZERO,
+            followers: BTreeMap::new(),
+            target_slots: None,
+        });
+        self.update_followers(now);
+        self.clear_election(now);
+        self.append_own_entry(now, members, payload);
+    }
+
+    /// Lets this leader add and remove voters, one at a time, until exactly `slots` have one (C1). With
+    /// `None`, as at the start of its term, it only replaces a slot's ID and finishes a joint change.
+    pub fn set_target_slots(&mut self, slots: Option<SlotSet>) {
+        self.replication.as_mut().expect("only a leader changes the voters").target_slots = slots;
+    }
+
+    /// Gives a leader one stream for each peer.
+    pub(super) fn update_followers(&mut self, now: Duration) {
+        let slots = SlotSet::from_iter(self.list_peer_slots());
+        let Some(Replication { followers, .. }) = &mut self.replication else { return };
+        followers.retain(|slot, _| slots.contains(*slot));
         let target_delay = QUEUEING_TIMEOUT_COUNT * self.config.election_timeout;
-        let create_follower = |slot| {
+        for slot in slots.iter() {
             let vote = self.election.find_vote(slot, self.vote);
             let last = vote.map(|vote| vote.last).filter(|last| self.log.can_continue(*last));
-            let follower = Follower {
+            followers.entry(slot).or_insert_with(|| Follower {
                 id: vote.map(|vote| vote.from),
                 stream: 1,
-                next_index: Some(last.map_or(first_index, count_entries)),
+                next_index: Some(last.map_or(self.log.get_next_index(), count_entries)),
                 durable_count: 0,
                 has_head: false,
                 window: DelayWindow::new(target_delay, MAX_APPEND_BYTES..=MAX_WINDOW_BYTES),
@@ -92,19 +118,8 @@ impl Raft {
                 // Its first answer takes a round trip.
                 heard_at: now + self.config.election_timeout,
                 promotion_goal: (u64::MAX, now),
-            };
-            (slot, follower)
-        };
-        let followers = self.list_peer_slots().map(create_follower).collect();
-        self.replication = Some(Replication {
-            first_index,
-            next_heartbeat_at: now,
-            heartbeat_count: 0,
-            earliest_resignation_at: Duration::ZERO,
-            followers,
-        });
-        self.clear_election(now);
-        self.append_own_entry(now, members, payload);
+            });
+        }
     }
 
     /// Keeps this leader from resigning for silent followers before `deadline`.
@@ -122,7 +137,11 @@ impl Raft {
         assert!(self.is_leader(), "only a leader appends its own entries");
         let index = self.log.get_next_index();
         let entry = Entry::new(self.log.get_last(), self.vote, self.commit_count, members, payload);
+        let has_members = entry.members.is_some();
         self.append_entry(entry);
+        if has_members {
+            self.update_followers(now);
+        }
         self.list_peer_slots().for_each(|slot| self.send_appends(now, slot));
         index
     }
@@ -167,7 +186,7 @@ impl Raft {
                 self.send_probe(now, slot);
             }
         }
-        if let Some(members) = self.choose_next_members(now) {
+        if let Some(members) = self.choose_next_members(now, timeout) {
             self.append_own_entry(now, Some(members), &[]);
         }
     }
@@ -209,7 +228,10 @@ impl Raft {
         stream: u64,
         marks @ [last, commit]: [Option<Mark>; 2],
     ) {
-        if self.is_leader() && ballot > self.vote && ballot.term.epoch == self.vote.term.epoch {
+        if self.has_follower(from.slot)
+            && ballot > self.vote
+            && ballot.term.epoch == self.vote.term.epoch
+        {
             return self.cast_vote(now, ballot);
         }
         if !self.record_follower_contact(now, from, ballot, last)
@@ -247,7 +269,10 @@ impl Raft {
         ballot: Ballot,
         mark: Option<Mark>,
     ) -> bool {
-        if !self.is_leader() || ballot != self.vote || self.check_fork(now, ballot, mark) {
+        if !self.has_follower(from.slot)
+            || ballot != self.vote
+            || self.check_fork(now, ballot, mark)
+        {
             return false;
         }
         let follower = self.get_follower(from.slot);
@@ -301,15 +326,32 @@ impl Raft {
             && self.log.is_membership_committed(self.commit_count)
     }
 
-    /// Replaces a slot's old ID in one joint change, once the new one keeps up with the log.
-    fn choose_next_members(&mut self, now: Duration) -> Option<Members> {
+    /// Changes one slot's voter in each joint change. A new ID must keep up with the log, and a removal
+    /// must leave a majority that was heard within `timeout`. Only another leader removes this one.
+    fn choose_next_members(&mut self, now: Duration, timeout: Duration) -> Option<Members> {
         self.can_change_members().then_some(())?;
         let (replication, members) = (self.replication.as_mut()?, self.log.get_members());
         if let Some(finished) = members.finish_joint_change() {
-            return Some(finished);
+            return finished.get_slots().contains(self.id.slot).then_some(finished);
         }
-        replication.followers.values_mut().find_map(|follower| {
-            let id = follower.id.filter(|id| follower.has_head && !members.is_voter(*id))?;
+        let voter_slots = members.get_slots();
+        let target_slots = replication.target_slots.unwrap_or(voter_slots);
+        let followers = &mut replication.followers;
+        let is_removed =
+            |slot: &&Slot| voter_slots.contains(**slot) && !target_slots.contains(**slot);
+        let removal = followers.keys().find(is_removed).map(|slot| members.with_removal(*slot));
+        let is_heard = |id: ReplicaId| {
+            followers.get(&id.slot).is_none_or(|follower| {
+                follower.has_head && follower.id == Some(id) && now < follower.heard_at + timeout
+            })
+        };
+        if let Some(joint) = removal.filter(|joint| joint.has_quorum(is_heard)) {
+            return Some(joint);
+        }
+        followers.values_mut().find_map(|follower| {
+            let id = follower.id.filter(|id| {
+                follower.has_head && !members.is_voter(*id) && target_slots.contains(id.slot)
+            })?;
             let (count, deadline) = follower.promotion_goal;
             if now > deadline {
                 let timeout = QUEUEING_TIMEOUT_COUNT * self.config.election_timeout;
@@ -317,6 +359,10 @@ impl Raft {
             }
             (now <= deadline && follower.durable_count >= count).then(|| members.with_promotion(id))
         })
+    }
+
+    fn has_follower(&self, slot: Slot) -> bool {
+        self.replication.as_ref().is_some_and(|it| it.followers.contains_key(&slot))
     }
 
     fn get_follower(&mut self, slot: Slot) -> &mut Follower {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use leafsign_protocol::operator::{OperatorCertificate, RevokedCertificates};
-use leafsign_protocol::{Address, Priority, Slot};
+use leafsign_protocol::{Address, Priority, ReplicaSet, Slot};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
@@ -45,6 +45,9 @@ pub trait Host: Send + Sync + 'static {
 
     /// Refuses the certificates that the log has revoked, without blocking.
     fn refuse_certificates(&self, logged: &Arc<[RevokedCertificates]>);
+
+    /// Keeps a link to each of `replicas`, without blocking.
+    fn connect_replicas(&self, replicas: &ReplicaSet);
 }
 
 /// The handle of a running replica.
@@ -156,6 +159,7 @@ impl EventLoop {
         let mut actions = Vec::new();
         loop {
             self.host.refuse_certificates(self.replica.get_logged_revocations());
+            self.host.connect_replicas(self.replica.get_replicas());
             let timeout =
                 self.replica.get_deadline().saturating_sub(self.host.get_monotonic_time());
             let mut next_input = self.inputs.recv_timeout(timeout).ok();

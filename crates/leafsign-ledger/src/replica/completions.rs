@@ -187,9 +187,8 @@ impl Replica {
             );
             self.dispatched_count = summary.get_applied_count();
             (self.marks, self.replies) = Default::default();
-            let (slot, replica_count) = (self.config.slot, self.config.replica_count);
             self.checkpoints =
-                Checkpoints::new(slot, replica_count, self.dispatched_count, summary.archive_len);
+                Checkpoints::new(self.config.slot, self.dispatched_count, summary.archive_len);
             self.exports.close_exports();
             self.prefix = None;
         }

@@ -62,6 +62,7 @@ impl Replica {
                 && self.stalls.find_stalled_stage().is_none()
                 && self.eligibility.is_eligible()
                 && self.draining_since.is_none()
+                && !self.is_leaving()
                 && self.get_seal().is_none()
                 && !self.checkpoints.is_diverged(),
         }
@@ -100,7 +101,7 @@ impl Replica {
         let mut confirmed = latencies.iter().filter(|(_, slot)| {
             !matches!(self.predict_confirmation(*slot), Confirmation::Unconfirmed { .. })
         });
-        let slowest = confirmed.nth(usize::from(self.config.replica_count / 2));
+        let slowest = confirmed.nth(self.get_voter_slots().len() / 2);
         slowest.or(latencies.last()).map_or(own_latency, |(latency, _)| *latency)
     }
 
@@ -111,8 +112,8 @@ impl Replica {
                 health: self.create_health_report(),
                 stall_duration: self.stalls.get_stall_duration(),
                 is_prefix_unverified: self.is_prefix_unverified(),
-                draining_since: self.draining_since,
-                replica_count: self.config.replica_count,
+                draining_since: self.draining_since.or(self.is_leaving().then_some(Duration::ZERO)),
+                voter_count: self.get_voter_slots().len(),
             };
             let Self { leader_placement, raft, peers, now, .. } = self;
             leader_placement.place_leadership(now.monotonic, raft, peers, &own);

@@ -58,7 +58,7 @@ impl Replica {
         let timeout = Duration::from_millis(self.config.timing.election_timeout_ms);
         let blocked_duration =
             self.confirmations.record_blocking(now, self.raft.get_commit_count());
-        let heads = self.stores.read_peer_heads(now);
+        let heads = self.stores.read_peer_heads(now, self.get_voter_slots());
         let is_overdue = |head: &Head| {
             // The replica finishes one write of its head before it starts the awaited one.
             let peer = self
@@ -118,7 +118,7 @@ impl Replica {
         self.summary.header.has_version_4()
             && view.heads == HeadsAssessment::Behind
             && view.nodes.loss.is_none()
-            && heads.len() == usize::from(self.config.replica_count)
+            && heads.len() == self.get_voter_slots().len()
             && heads
                 .iter()
                 .all(|head| members.is_promoted(head.id) && view.is_vote_counted(head.id))
@@ -151,8 +151,11 @@ impl Replica {
         let is_unconfirmed =
             |slot: &Slot| find_own_vote(slot).is_some_and(|it| it != Confirmation::Confirmed);
         Some(SealCause::Unconfirmed {
-            restarted_slot: self.config.list_slots().find(is_unconfirmed)?,
-            absent_slot: self.config.list_slots().find(|slot| find_own_vote(slot).is_none())?,
+            restarted_slot: self.get_voter_slots().iter().find(is_unconfirmed)?,
+            absent_slot: self
+                .get_voter_slots()
+                .iter()
+                .find(|slot| find_own_vote(slot).is_none())?,
         })
     }
 

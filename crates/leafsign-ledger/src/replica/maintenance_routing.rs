@@ -41,7 +41,7 @@ impl Replica {
                 self.checkpoints.record_peer_digest(status.disk.id.slot, digest);
             }
         }
-        match self.checkpoints.compare_digests() {
+        match self.checkpoints.compare_digests(self.get_voter_slots().len()) {
             Some(CheckpointEvent::Confirmed(checkpoint)) => {
                 let job = Job::save_checkpoint(self.summary.generation, checkpoint);
                 actions.push(Action::Run(Task::Job(job)));
@@ -148,7 +148,7 @@ impl Replica {
     fn request_tree_checks(&mut self, actions: &mut Vec<Action>) {
         for tree_id in self.scrub.poll_tree_checks(self.now.monotonic) {
             let sources = self.peers.list_repair_sources(self.now.monotonic);
-            if sources.len() + 1 != usize::from(self.config.replica_count)
+            if !self.list_missing_replicas().is_empty()
                 || !self.scrub.has_only_lost_records(&sources)
             {
                 return;
@@ -204,7 +204,7 @@ impl Replica {
 
     pub(super) fn is_ledger_full(&self) -> bool {
         let peers = self.peers.list_statuses(self.now.monotonic).map(|status| status.is_disk_full);
-        is_ledger_full(peers.chain([self.disk_monitor.is_full()]), self.config.replica_count)
+        is_ledger_full(peers.chain([self.disk_monitor.is_full()]), self.get_voter_slots().len())
     }
 
     pub(super) fn route_scrub_event(

@@ -141,6 +141,11 @@ pub enum Request {
         ranges: Vec<Range<u64>>,
         certificate: OperatorId,
     },
+    /// Since cluster version 5.
+    ChangeReplicas {
+        change: leafsign_protocol::ReplicaChange,
+        certificate: OperatorId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -166,6 +171,8 @@ pub struct StatusReport {
     pub revocations: Appended<Vec<RevokedCertificates>>,
     /// The default from release 0.4.0.
     pub details: Appended<StatusDetails>,
+    /// Those of the sender's applied state, from cluster version 5 on.
+    pub replicas: Appended<Option<Arc<leafsign_protocol::ReplicaSet>>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -366,6 +373,7 @@ impl Request {
         match self {
             Self::ChangeAdminTokens { certificate, .. }
             | Self::AcceptLostRecords { certificate, .. }
+            | Self::ChangeReplicas { certificate, .. }
             | Self::RetireStore { certificate, .. }
             | Self::DeclareStoreDestroyed { certificate, .. }
             | Self::ChangeStores { certificate, .. } => Some(certificate.clone()),

@@ -23,10 +23,12 @@ mod io;
 mod jitter;
 mod job_queues;
 mod key_builds;
+mod known_replicas;
 mod leader;
 mod maintenance;
 mod maintenance_routing;
 mod marks;
+mod membership_routing;
 mod messages;
 mod operator;
 mod peer_routing;
@@ -70,6 +72,7 @@ use self::eligibility::QuorumEligibility;
 pub use self::io::{Action, Input, Now};
 use self::job_queues::JobQueues;
 use self::key_builds::KeyBuilds;
+use self::known_replicas::KnownReplicas;
 use self::leader::Leader;
 use self::maintenance::{Checkpoints, DiskMonitor, Exports, PrefixVerification, Scrub};
 use self::marks::Marks;
@@ -133,6 +136,7 @@ pub struct Replica {
     eligibility: QuorumEligibility,
     marks: Marks,
     stores: Stores,
+    known_replicas: KnownReplicas,
     peers: Peers,
     signers: Signers,
     proposals: ProposalTracker,
@@ -185,7 +189,7 @@ impl Replica {
             "the log does not follow the state"
         );
         let id = create_id(config.slot, now.entropy);
-        Self {
+        let mut replica = Self {
             now,
             draw_count: 0,
             phase: Phase::Following,
@@ -202,7 +206,6 @@ impl Replica {
             jobs: JobQueues::default(),
             checkpoints: Checkpoints::new(
                 config.slot,
-                config.replica_count,
                 summary.get_applied_count(),
                 summary.archive_len,
             ),
@@ -217,6 +220,7 @@ impl Replica {
             eligibility: QuorumEligibility::new(metadata),
             marks: Marks::default(),
             stores: Stores::new(&config),
+            known_replicas: KnownReplicas::new(config.slots),
             peers: Peers::new(now, config.timing.max_clock_error_ms),
             signers: Signers::default(),
             proposals: ProposalTracker::new(config.slot, now.entropy),
@@ -230,7 +234,9 @@ impl Replica {
             leader_placement: LeaderPlacement::default(),
             draining_since: None,
             config: Arc::new(config),
-        }
+        };
+        replica.update_replicas();
+        replica
     }
 
     /// Applies `input` at `now`, and appends the driver's work to `actions`.
@@ -343,6 +349,7 @@ impl Replica {
 
     fn run_maintenance(&mut self, actions: &mut Vec<Action>) {
         let now = self.now.monotonic;
+        self.update_replicas();
         self.proposal_queue.remove_expired(now);
         self.signers.remove_timed_out(now);
         self.measure_stalls();

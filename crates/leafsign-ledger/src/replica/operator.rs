@@ -123,6 +123,20 @@ impl Replica {
                     && self.get_readiness() == Readiness::Ready
                     && self.propose_for(caller, Request::AcceptLostRecords { ranges, certificate })
             }
+            OperatorRequest::ChangeReplicas(_)
+                if self.is_committing() && self.summary.header.cluster_version == 4 =>
+            {
+                let cause = "the replicas can change only from cluster version 5 on; finish the upgrade first";
+                return self.answer_caller(
+                    caller,
+                    Err(OperatorError::Refused(cause.into())),
+                    actions,
+                );
+            }
+            OperatorRequest::ChangeReplicas(change) => {
+                self.get_readiness() == Readiness::Ready
+                    && self.propose_for(caller, Request::ChangeReplicas { change, certificate })
+            }
             OperatorRequest::Bootstrap { admin_token_hash } => {
                 return self.request_recovery(
                     caller,
@@ -284,9 +298,9 @@ impl Replica {
                 return Err(UNFINISHED_UPGRADE.into());
             }
             OperatorRequest::MoveStores { urls, options: Appended(options) } => {
-                StoreLayout::check_stores(&urls, &options.head_stores, self.config.replica_count)?;
-                let layout =
-                    StoreLayout::new(&urls, &options.head_stores, self.config.replica_count);
+                let slots = options.slots.0.unwrap_or(self.known_replicas.get_slots());
+                StoreLayout::check_stores(&urls, &options.head_stores, slots)?;
+                let layout = StoreLayout::new(&urls, &options.head_stores, slots);
                 layout.check_head_placement()?;
                 Some(layout)
             }

@@ -21,7 +21,13 @@ impl Replica {
         actions: &mut Vec<Action>,
     ) {
         let PeerFrame { sender, wall_time_ms, message } = frame;
-        if sender.slot != from || from == self.config.slot || from.0 >= self.config.replica_count {
+        if sender.slot != from || from == self.config.slot {
+            return;
+        }
+        if let PeerMessage::Status(report) = &message {
+            self.record_reported_replicas(from, report);
+        }
+        if !self.get_linked_slots().contains(from) {
             return;
         }
         // A replica whose clock is wrong is ignored, since tokens and calls expire by the entries'
@@ -85,13 +91,15 @@ impl Replica {
         let (status, health) = (self.get_peer_status(), self.create_health_report());
         let leader_delay =
             if self.raft.is_leader() { self.get_backlog_delay() } else { Duration::ZERO };
-        let backlogs_ms = (self.config.list_peer_slots())
+        let replicas = self.summary.find_replicas().map(std::sync::Arc::new);
+        let backlogs_ms = (self.get_linked_slots().without_slot(self.config.slot).iter())
             .map(|slot| (slot, self.backlog.create_report(slot, leader_delay)));
         for (slot, mut report) in
             self.peers.create_reports(self.now.monotonic, backlogs_ms, &status)
         {
             report.incarnation.0 = Some(self.create_incarnation_report(slot));
             report.health.0 = Some(health);
+            report.replicas.0.clone_from(&replicas);
             report.details.0.last_mark = self.find_last_viable_entry();
             report.revocations.0 = self.list_reported_revocations();
             report.details.0.is_prefix_unverified = self.is_prefix_unverified();
@@ -116,7 +124,7 @@ impl Replica {
         if !self.raft.is_leader() {
             return self.backlog.get_follower_delay(now, self.raft.get_vote().leader.slot);
         }
-        let follower_count = usize::from(self.config.replica_count / 2);
+        let follower_count = self.get_voter_slots().len() / 2;
         self.backlog.get_leader_delay(now, &self.peers.list_ready_slots(now), follower_count)
     }
 

@@ -73,6 +73,11 @@ impl Peers {
         }
     }
 
+    /// Forgets the peers outside `slots`.
+    pub fn retain_slots(&mut self, slots: leafsign_protocol::SlotSet) {
+        self.peers.retain(|slot, _| slots.contains(*slot));
+    }
+
     pub fn find_peer(&self, slot: Slot) -> Option<&Peer> {
         self.peers.get(&slot)
     }
@@ -216,6 +221,7 @@ impl Peers {
                     health,
                     revocations,
                     details: Appended(details),
+                    replicas: Appended::default(),
                 },
             )
         };

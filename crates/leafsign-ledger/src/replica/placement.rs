@@ -30,7 +30,7 @@ pub struct LeaderView {
     /// Whether it defers the requests of the keys in the archive's prefix.
     pub is_prefix_unverified: bool,
     pub draining_since: Option<Duration>,
-    pub replica_count: u8,
+    pub voter_count: usize,
 }
 
 /// The most urgent one comes first.
@@ -107,7 +107,7 @@ fn find_handover_cause(own: &LeaderView, peer: &Peer) -> Option<HandoverCause> {
         || (peer.find_health().is_some_and(|health| health.can_lead)
             && status.vote == own.status.vote
             && status.disk.last >= own.status.disk.kept.map(|mark| mark.position));
-    if !can_lead || !is_majority(usize::from(status.heard_count) + 1, own.replica_count) {
+    if !can_lead || !is_majority(usize::from(status.heard_count) + 1, own.voter_count) {
         return None;
     }
     if own.stall_duration > STALL_BACKOFF_FACTOR * repeated_stall {

@@ -34,7 +34,7 @@ impl Replica {
             anchor: summary.anchor,
             can_agree: self.summary.header.has_version_5(),
             peers,
-            replica_count: self.config.replica_count,
+            replica_count: self.known_replicas.get_slots().len() as u8,
         };
         let entropy = self.now.entropy;
         let prefix =

@@ -14,7 +14,7 @@ use super::recovery::{
 };
 use super::seal_cause::{Loss, SealCause};
 use super::{Action, Phase, Replica};
-use crate::consensus::{Members, is_majority};
+use crate::consensus::Members;
 use crate::state::Batch;
 use crate::timing::STEP_TIMEOUT;
 use crate::work::{ApplyTask, Caller, Task};
@@ -33,9 +33,10 @@ impl Replica {
         let statuses = Vec::from_iter([&own].into_iter().chain(self.peers.list_statuses(now)));
         let heads = self.assess_reported_heads(&nodes, &statuses);
         self.gate.update_without_commits(self.peers.list_fresh_statuses(now), &nodes, heads);
-        let is_lost = is_majority(statuses.len(), self.config.replica_count)
+        let is_lost = self.is_group_majority(statuses.iter().map(|status| status.disk.id.slot))
             && !statuses.iter().any(|status| status.is_committing);
-        let peer_heads = if is_lost { self.stores.read_peer_heads(now) } else { Vec::new() };
+        let slots = self.known_replicas.get_slots();
+        let peer_heads = if is_lost { self.stores.read_peer_heads(now, slots) } else { Vec::new() };
         self.stored_peer_heads.clone_from(&peer_heads);
         let view = GroupView {
             has_heads: self.summary.header.has_heads(),
@@ -135,8 +136,9 @@ impl Replica {
     /// that has had a leader.
     pub(super) fn has_surviving_majority(&self) -> bool {
         let peers = self.peers.list_fresh_statuses(self.now.monotonic);
-        let peer_count = peers.filter(|status| status.disk.has_continuous_uptime).count();
-        self.gate.has_continuous_uptime() && is_majority(peer_count + 1, self.config.replica_count)
+        let survivors = peers.filter(|status| status.disk.has_continuous_uptime);
+        let slots = survivors.map(|status| status.disk.id.slot).chain([self.config.slot]);
+        self.gate.has_continuous_uptime() && self.get_voter_slots().has_majority(slots)
     }
 
     /// Returns why the ledger is sealed, as the replica with the highest log sees it.
@@ -223,9 +225,24 @@ impl Replica {
         actions: &mut Vec<Action>,
     ) {
         let is_bootstrap = matches!(recovery, Recovery::Bootstrap { .. });
+        let slots = match &recovery {
+            Recovery::Bootstrap { .. } => self.config.slots,
+            _ if recovery.starts_generation() => self.known_replicas.get_generation_slots(),
+            _ => self.known_replicas.get_slots(),
+        };
+        let head_urls = self.find_latest_record().map_or(&[][..], |record| &record.head_urls);
+        let (config, replicas_epoch) =
+            (self.config.with_slots(slots, head_urls), self.get_replicas().epoch);
         let result = self.check_coordinator(is_bootstrap).and_then(|()| match &mut self.phase {
             Phase::Recovering(cold_start) => {
-                cold_start.start_attempt(self.now, self.stores.get_objects(), caller, recovery)
+                let objects = self.stores.get_objects();
+                cold_start.start_attempt(
+                    self.now,
+                    objects,
+                    caller,
+                    recovery,
+                    (config, replicas_epoch),
+                )
             }
             _ => unreachable!("a coordinator is recovering"),
         });
@@ -360,9 +377,9 @@ impl Replica {
                 "the ledger is not sealed, so there is nothing to recover".into(),
             ));
         }
-        let cause = if is_bootstrap && participants.len() < self.config.replica_count.into() {
+        let cause = if is_bootstrap && participants.len() < self.config.slots.len() {
             format!("bootstrap needs every replica.{missing_replicas}")
-        } else if !is_majority(participants.len(), self.config.replica_count) {
+        } else if !self.is_group_majority(participants.iter().map(|report| report.id.slot)) {
             format!(
                 "a majority of the replicas must answer, and run this release.{missing_replicas}"
             )
@@ -472,12 +489,16 @@ impl Replica {
         let has_comparable_heads =
             header.has_heads() && highest_commit.is_some_and(|it| it.term.epoch == log_epoch);
         let last = self.raft.get_log().get_last().map(|mark| mark.position);
+        // Other voters have committed the entries that the log lacks, if the replicas have changed since.
+        let slots = self.known_replicas.get_slots();
+        let has_comparable_heads = has_comparable_heads
+            && (highest_commit <= last || self.get_voter_slots().iter().eq(slots.iter()));
         let mut heard_peers = self.peers.list_known().filter(|peer| peer.has_recent_contact(now));
         let higher_peer = heard_peers.find(|peer| peer.get_status().disk.last > last);
         Some(NodeReport {
             higher_replica: higher_peer.map(|peer| peer.get_slot()),
             forked_replicas: self.list_forked_replicas(),
-            replica_count: self.config.replica_count,
+            slots,
             timing: self.config.timing,
             slot: self.config.slot,
             wall_time_ms: self.now.wall_time_ms,
@@ -514,7 +535,10 @@ impl Replica {
     fn set_group_lost(&mut self, is_lost: bool) {
         match &self.phase {
             Phase::Following if is_lost => {
-                let cold_start = ColdStart::new(self.now.monotonic, &self.config);
+                let head_urls =
+                    self.find_latest_record().map_or(&[][..], |record| &record.head_urls);
+                let config = self.config.with_slots(self.known_replicas.get_slots(), head_urls);
+                let cold_start = ColdStart::new(self.now.monotonic, config);
                 self.enter_phase(Phase::Recovering(Box::new(cold_start)));
             }
             Phase::Recovering(cold_start) if !is_lost && !cold_start.has_attempt() => {

@@ -96,7 +96,7 @@ impl Replica {
             recipient,
             mark: self.summary.mark.expect("only an applied entry is answered"),
             deadline,
-            unchecked_index: unchecked_index.filter(|_| self.config.replica_count > 1),
+            unchecked_index,
         });
     }
 
@@ -152,7 +152,11 @@ impl Replica {
             return;
         }
         let refusal_hash = self.summary.header.refusal_hash;
-        let checked_index = self.replies.find_checked_index(self.raft.get_log(), refusal_hash);
+        // The only voter has no peer that must answer.
+        let checked_index = match self.get_voter_slots().len() {
+            1 => Some(u64::MAX),
+            _ => self.replies.find_checked_index(self.raft.get_log(), refusal_hash),
+        };
         while let Some(WaitingReply { recipient, mark, deadline, .. }) =
             self.replies.pop_reply(checked_index)
         {

@@ -46,8 +46,8 @@ impl Replica {
     pub(super) fn describe_seal_cause(&self, cause: SealCause) -> String {
         let voter_fault = match cause {
             SealCause::Unconfirmed { absent_slot, .. } => {
-                let url = self.stores.get_placed_head_address(absent_slot).url;
-                Some((self.find_voter_fault(absent_slot), url.to_string()))
+                let address = self.stores.find_placed_head_address(absent_slot);
+                address.map(|it| (self.find_voter_fault(absent_slot), it.url.to_string()))
             }
             _ => None,
         };

@@ -92,6 +92,7 @@ impl Replica {
             accepted_loss_len: Appended(self.summary.accepted_losses.count_bytes()),
             unretired_stores: Appended(unretired_stores),
             generation: Appended(self.describe_generation()),
+            membership: Appended(Some(self.describe_membership())),
             archive_verification: Appended(self.describe_prefix_verification()),
         }
     }
@@ -212,6 +213,9 @@ impl Replica {
             last_refused_index: refusals.fold(self.summary.header.last_refused_index, Option::max),
             common_version: self.find_common_version(),
             settled_slots: self.list_voters_with_placed_head(),
+            ready_slots: (self.peers.list_ready_slots(self.now.monotonic).into_iter())
+                .chain(self.is_ready().then_some(self.config.slot))
+                .collect(),
         }
     }
 
@@ -299,7 +303,7 @@ impl Replica {
         let is_answering = |slot: &Slot| {
             self.peers.list_answering(self.now.monotonic).any(|peer| peer.get_slot() == *slot)
         };
-        self.config.list_peer_slots().filter(|slot| !is_answering(slot)).collect()
+        self.list_peer_slots().filter(|slot| !is_answering(slot)).collect()
     }
 
     pub(super) fn describe_missing_replicas(&self) -> String {
@@ -331,6 +335,7 @@ impl Replica {
             && self.raft.is_confirmed()
             && self.eligibility.is_eligible()
             && self.draining_since.is_none()
+            && !self.is_leaving()
             && !self.yields_to_verified_peer()
             && self
                 .peers

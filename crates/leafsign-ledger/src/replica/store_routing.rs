@@ -5,7 +5,7 @@ use leafsign_protocol::{Epoch, Slot, is_mutant};
 use super::messages::HeadAccess;
 use super::timers::Timer;
 use super::{Action, Replica, create_id};
-use crate::consensus::{Log, Permissions, is_majority};
+use crate::consensus::{Log, Permissions};
 use crate::reservations::{HeadEvent, Record, compute_store_id};
 use crate::state::Seal;
 
@@ -100,7 +100,7 @@ impl Replica {
         let statuses = self.peers.list_statuses(self.now.monotonic).chain([&own]);
         let layout = self.summary.placement.as_ref().and_then(|it| it.find_head_layout());
         let settled = statuses.filter(|status| {
-            let url = layout.map(|layout| &layout.head_urls[usize::from(status.disk.id.slot.0)]);
+            let url = layout.and_then(|layout| layout.find_head_url(status.disk.id.slot));
             let is_placed = status.head.0.is_some_and(|head| {
                 // A replica that lags will still follow the placements in between.
                 head.set_number == self.stores.get_set_number()
@@ -134,7 +134,7 @@ impl Replica {
         let ready = self.peers.list_statuses(self.now.monotonic).filter(|status| status.is_ready);
         self.stores.is_head_moving()
             && self.is_committing()
-            && is_majority(ready.count(), self.config.replica_count)
+            && self.get_voter_slots().has_majority(ready.map(|status| status.disk.id.slot))
     }
 
     fn route_head_event(&mut self, event: Option<HeadEvent>) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_protocol::operator::{HeadStatus, StoreState, StoreStatus, UnretiredStore};
-use leafsign_protocol::{Ballot, Epoch, ReplicaId, Slot};
+use leafsign_protocol::{Ballot, Epoch, ReplicaId, Slot, SlotSet};
 
 use super::io::Now;
 use super::messages::HeadAccess;
@@ -106,6 +106,8 @@ impl Stores {
     /// Follows the applied state. `is_replaced` says that a later epoch has started, whose heads are
     /// in the stores that its coordinator was configured with.
     pub fn set_placement(&mut self, placement: Option<&Arc<StorePlacement>>, is_replaced: bool) {
+        // The stores from before this replica's addition may be retired, and have no head for it.
+        let placement = placement.filter(|it| it.layout.find_head_url(self.slot).is_some());
         self.select_placement(placement.filter(|_| !is_replaced));
         self.replaced_records = placement.filter(|_| is_replaced).map(|placement| {
             self.replaced_records.take().unwrap_or_else(|| {
@@ -182,17 +184,16 @@ impl Stores {
         deadline
     }
 
-    /// Returns where the applied state has the head of `slot`, or else the configuration.
-    pub fn get_placed_head_address(&self, slot: Slot) -> ObjectAddress {
-        let layout = self.placement.as_ref().map_or(&self.configured, |it| &it.layout);
-        let ObjectAddress { name, url } = layout.get_head_address(slot);
-        ObjectAddress { name, url: resolve_url(&url, &self.configured.record_urls).into() }
+    /// Returns where the applied state has the head of `slot`, or else the configuration or a record.
+    pub fn find_placed_head_address(&self, slot: Slot) -> Option<ObjectAddress> {
+        let mut layouts = self.placement.iter().map(|it| &it.layout).chain([&self.configured]);
+        let url = layouts.find_map(|layout| layout.find_head_url(slot));
+        Some(self.create_head_address(slot, url.or_else(|| self.find_recorded_url(slot))?))
     }
 
-    /// Starts the reads that are due, and returns the other slots' heads whose stores work.
-    pub fn read_peer_heads(&mut self, now: Duration) -> Vec<Head> {
-        let (slots, own_slot) = ((0..self.configured.head_urls.len() as u8).map(Slot), self.slot);
-        let peer_slots = slots.filter(|slot| *slot != own_slot);
+    /// Starts the reads that are due, and returns the heads of the others in `slots` whose stores work.
+    pub fn read_peer_heads(&mut self, now: Duration, slots: SlotSet) -> Vec<Head> {
+        let peer_slots = slots.without_slot(self.slot).iter();
         peer_slots.filter_map(|slot| Some(self.read_peer_head(now, slot)?.1)).collect()
     }
 
@@ -404,7 +405,7 @@ impl Stores {
     }
 
     fn read_peer_head(&mut self, now: Duration, slot: Slot) -> Option<(ObjectAddress, Head)> {
-        let start = self.get_placed_head_address(slot);
+        let start = self.find_placed_head_address(slot)?;
         let configured_urls = &self.configured.record_urls;
         let search = HeadSearch { origin: self.origin, min_sequence: 0, configured_urls };
         HeadProxy::read_head(now, &mut self.objects, search, &start)
@@ -440,6 +441,18 @@ impl Stores {
 
     /// Returns where the latest record has this slot's head, or else the configuration.
     fn find_recorded_address(&self) -> ObjectAddress {
+        match self.find_recorded_url(self.slot) {
+            Some(url) => self.create_head_address(self.slot, url),
+            None => self.configured.get_head_address(self.slot),
+        }
+    }
+
+    fn create_head_address(&self, slot: Slot, url: &str) -> ObjectAddress {
+        let url = resolve_url(url, &self.configured.record_urls).into();
+        ObjectAddress { name: ObjectName::Head(slot.0), url }
+    }
+
+    fn find_recorded_url(&self, slot: Slot) -> Option<&String> {
         let sets = self.replaced_records.iter().flatten().chain([&self.records]);
         let objects = sets.flat_map(|records| records.list_objects(&self.objects));
         let records =
@@ -447,14 +460,8 @@ impl Stores {
                 RecordState::Valid(record) | RecordState::Moved(record) => Some(record),
                 _ => None,
             });
-        let latest = records.max_by_key(|record| (record.owner, record.set_number));
-        match latest.and_then(|record| record.head_urls.get(usize::from(self.slot.0))) {
-            Some(url) => ObjectAddress {
-                name: ObjectName::Head(self.slot.0),
-                url: resolve_url(url, &self.configured.record_urls).into(),
-            },
-            None => self.configured.get_head_address(self.slot),
-        }
+        let latest = records.max_by_key(|it| (it.owner, it.set_number, it.get_replicas_rank()));
+        latest?.head_urls.get(usize::from(slot.0)).filter(|url| !url.is_empty())
     }
 
     fn select_placement(&mut self, placement: Option<&Arc<StorePlacement>>) {

@@ -14,9 +14,7 @@ impl Replica {
 
     /// Returns the highest cluster version that every slot supports, if all answer.
     pub(super) fn find_common_version(&self) -> Option<u32> {
-        let peer_count = self.peers.list_statuses(self.now.monotonic).count();
-        (peer_count + 1 == usize::from(self.config.replica_count))
-            .then(|| self.get_answering_version())
+        self.list_missing_replicas().is_empty().then(|| self.get_answering_version())
     }
 
     /// Returns the highest cluster version that every answering replica supports.

@@ -27,6 +27,7 @@ mod placement;
 mod record;
 mod record_set;
 mod record_write;
+mod replica_layout;
 mod seal;
 mod seal_write;
 mod store_id;
@@ -48,7 +49,8 @@ pub use self::objects::{
     StoreResult,
 };
 pub use self::placement::{
-    MoveStep, StoreCommandState, StoreLayout, StoreMove, StorePlacement, resolve_url,
+    MAX_STORE_COUNT, MoveStep, StoreCommandState, StoreLayout, StoreMove, StorePlacement,
+    resolve_url,
 };
 pub use self::record::{
     Record, RecordFormat, RecordedKey, RecordedMark, RecordedSectors, RecordedTerm,

@@ -1,7 +1,7 @@
 //! Which stores hold a ledger's record and heads. The log says so; a configuration file only tells
 //! an empty replica and a cold start.
 
-use leafsign_protocol::{Epoch, Slot};
+use leafsign_protocol::{Epoch, Slot, SlotSet};
 use leafsign_store::ObjectName;
 use serde::{Deserialize, Serialize};
 
@@ -10,10 +10,12 @@ use super::record::{Record, RecordFormat};
 use super::store_id::{compute_store_id, compute_store_ids};
 use crate::quorum::is_majority;
 
+pub const MAX_STORE_COUNT: usize = 7;
+
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct StoreLayout {
     pub record_urls: Vec<String>,
-    /// By slot. A head that has moved on since has left a redirect there.
+    /// By slot, and empty for a removed one. A head that has moved on since has left a redirect there.
     pub head_urls: Vec<String>,
 }
 
@@ -93,11 +95,12 @@ impl StorePlacement {
 
 impl StoreLayout {
     /// `head_stores` has an index into `urls` for each slot. If it is empty, the slots take turns.
-    pub fn new(urls: &[String], head_stores: &[usize], replica_count: u8) -> Self {
+    pub fn new(urls: &[String], head_stores: &[usize], slots: SlotSet) -> Self {
         let get_head_url = |slot: usize| {
-            urls.get(head_stores.get(slot).copied().unwrap_or(slot % urls.len().max(1))).cloned()
+            let url = urls.get(head_stores.get(slot).copied().unwrap_or(slot % urls.len().max(1)));
+            url.filter(|_| slots.contains(Slot(slot as u8))).cloned().unwrap_or_default()
         };
-        let head_urls = (0..replica_count.into()).filter_map(get_head_url).collect();
+        let head_urls = (0..slots.get_end()).map(get_head_url).collect();
         Self { record_urls: urls.to_vec(), head_urls }
     }
 
@@ -105,18 +108,20 @@ impl StoreLayout {
     pub fn check_stores(
         urls: &[String],
         head_stores: &[usize],
-        replica_count: u8,
+        slots: SlotSet,
     ) -> Result<(), String> {
-        let store_count = urls.len();
-        if ![1, 3].contains(&store_count) {
-            return Err(format!("reservation_stores has {store_count} URLs: use one or three"));
+        let (store_count, slot_count) = (urls.len(), slots.get_end());
+        if !(1..=MAX_STORE_COUNT).contains(&store_count) {
+            return Err(format!(
+                "reservation_stores has {store_count} URLs: use 1 to {MAX_STORE_COUNT}"
+            ));
         }
-        if ![0, replica_count.into()].contains(&head_stores.len())
+        if ![0, slot_count].contains(&head_stores.len())
             || head_stores.iter().any(|index| *index >= store_count)
         {
             return Err(format!(
                 "head_stores is {head_stores:?}: list one index below {store_count} for each of the \
-                 {replica_count} replicas"
+                 {slot_count} replicas"
             ));
         }
         Ok(())
@@ -125,9 +130,9 @@ impl StoreLayout {
     /// Returns the problem and its remedy if one of several stores holds most heads. The rollback of
     /// that one store with its replicas' disks would go unnoticed (H10).
     pub fn describe_head_majority(&self) -> Option<String> {
-        let store_ids = Vec::from_iter(self.head_urls.iter().map(|url| compute_store_id(url)));
+        let store_ids = Vec::from_iter(self.list_head_urls().map(|url| compute_store_id(url)));
         let count_heads = |id| store_ids.iter().filter(|other| **other == id).count();
-        let mut urls = self.head_urls.iter().filter(|_| self.record_urls.len() > 1);
+        let mut urls = self.list_head_urls().filter(|_| self.record_urls.len() > 1);
         let url =
             urls.find(|url| is_majority(count_heads(compute_store_id(url)), store_ids.len()))?;
         let remedy = match store_ids.len() {
@@ -144,7 +149,7 @@ impl StoreLayout {
     /// Refuses the layout of a new cluster or a move for [`Self::describe_head_majority`]. A single
     /// replica has no other choice.
     pub fn check_head_placement(&self) -> Result<(), String> {
-        self.describe_head_majority().filter(|_| self.head_urls.len() > 1).map_or(Ok(()), Err)
+        self.describe_head_majority().filter(|_| self.get_slots().len() > 1).map_or(Ok(()), Err)
     }
 
     /// Returns whether `record_urls` names the store of `url`, whatever the credentials.
@@ -153,16 +158,20 @@ impl StoreLayout {
     }
 
     pub fn get_head_address(&self, slot: Slot) -> ObjectAddress {
-        let url = self.head_urls[usize::from(slot.0)].as_str().into();
+        let url = self.find_head_url(slot).expect("the slot has a replica").as_str().into();
         ObjectAddress { name: ObjectName::Head(slot.0), url }
     }
 
-    /// Returns whether both have the same stores and heads, whatever their URLs' credentials.
+    /// Returns whether both have the same stores, and the same one for each head that both have, whatever
+    /// their URLs' credentials.
     pub fn is_equivalent(&self, other: &Self) -> bool {
-        let list_ids =
-            |urls: &[String]| Vec::from_iter(urls.iter().map(|url| compute_store_id(url)));
+        let find_id = |layout: &Self, slot| Some(compute_store_id(layout.find_head_url(slot)?));
+        let mut common_ids = self
+            .get_slots()
+            .iter()
+            .filter_map(|slot| find_id(self, slot).zip(find_id(other, slot)));
         compute_store_ids(&self.record_urls) == compute_store_ids(&other.record_urls)
-            && list_ids(&self.head_urls) == list_ids(&other.head_urls)
+            && common_ids.all(|(own_id, other_id)| own_id == other_id)
     }
 
     /// Returns this layout with the URL in `configured_urls` for each store that both name.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use aws_lc_rs::hmac;
 use bytes::Bytes;
 use compact_str::CompactString;
-use leafsign_protocol::{Ballot, Epoch, Mark, Sectors, decode, encode};
+use leafsign_protocol::{Ballot, Epoch, Mark, ReplicaSet, Sectors, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::ceiling_id::{CeilingId, SeedId};
@@ -19,6 +19,7 @@ use super::envelope::{
     FormatError, TAG_BYTES, append_tag, split_version, start_object, verify_tag,
 };
 use super::lineage::Format2Fields;
+use super::replica_layout::get_head_slots;
 
 const HEADER_BYTES: usize = 640;
 
@@ -59,9 +60,13 @@ pub struct Record {
     /// If `owner` is a cold start that loses no entry and has not led yet: the epoch that it continues.
     #[serde(skip)]
     pub resumed_epoch: Option<Epoch>,
-    /// By slot, where the search for the voters' heads starts. Empty in format 1.
+    /// By slot, where the search for the voters' heads starts. Empty in format 1. Its slots with a
+    /// store are the cluster's replicas.
     #[serde(skip)]
     pub head_urls: Vec<String>,
+    /// The epoch whose history has logged those replicas. A claim does not raise it. Only format 3 has it.
+    #[serde(skip)]
+    pub replicas_epoch: Epoch,
     /// The latest mark that proved a rollback of the stores. It is never cleared, and refuses every
     /// restore in its generation. Read it with [`Self::find_lost_mark`].
     #[serde(skip)]
@@ -175,10 +180,31 @@ impl Record {
         self.pending_restore.is_some() || self.resumed_epoch.is_some()
     }
 
+    /// Returns the replicas, unless a release with a fixed set of them wrote the record.
+    pub fn find_replicas(&self) -> Option<ReplicaSet> {
+        let replicas = ReplicaSet::new(self.replicas_epoch, get_head_slots(&self.head_urls));
+        replicas.is_logged().then_some(replicas)
+    }
+
+    pub fn get_replicas_rank(&self) -> Option<(Epoch, usize)> {
+        self.find_replicas().map(|replicas| replicas.get_rank())
+    }
+
+    /// Takes the replicas of `stored` if they are later, so that no write lowers them (C2).
+    pub fn keep_later_replicas(&mut self, stored: &Self) {
+        if stored.get_replicas_rank() <= self.get_replicas_rank() {
+            return;
+        }
+        self.replicas_epoch = stored.replicas_epoch;
+        if get_head_slots(&self.head_urls) != get_head_slots(&stored.head_urls) {
+            self.head_urls.clone_from(&stored.head_urls);
+        }
+    }
+
     /// Returns the URL of every store that it names.
     pub fn list_urls(&self) -> impl Iterator<Item = &String> {
         let urls = self.head_urls.iter().chain(self.successor_urls.iter().flatten());
-        urls.chain(self.list_former_urls())
+        urls.chain(self.list_former_urls()).filter(|url| !url.is_empty())
     }
 
     /// Returns the stores in which release 0.4.0 has left a record that it has not retired, and its own.
@@ -253,7 +279,7 @@ impl Record {
                     successor_urls,
                     resumed_epoch,
                     head_urls,
-                    (self.lost_mark, &self.retired_urls),
+                    (self.lost_mark, &self.retired_urls, self.replicas_epoch),
                 ))
             }
         });
@@ -275,7 +301,7 @@ impl Record {
                     successor_urls,
                     resumed_epoch,
                     head_urls,
-                    (lost_mark, retired_urls),
+                    (lost_mark, retired_urls, replicas_epoch),
                 ) = decode(body)?;
                 Ok(Self {
                     keys,
@@ -285,6 +311,7 @@ impl Record {
                     head_urls,
                     lost_mark,
                     retired_urls,
+                    replicas_epoch,
                     ..decode(fields)?
                 })
             }

@@ -117,6 +117,7 @@ impl RecordWrite {
             {
                 record.format = stored.format.raise_to(&record.format);
                 record.lost_mark = record.lost_mark.max(stored.lost_mark);
+                record.keep_later_replicas(stored);
                 record.merge_keys(stored.keys.iter().cloned());
             }
         }
@@ -162,11 +163,13 @@ impl RecordWrite {
             lost_epoch: stored.lost_epoch.max(value.lost_epoch),
             format: stored.format.raise_to(&value.format),
             head_urls: value.head_urls.clone(),
+            replicas_epoch: value.replicas_epoch,
             successor_urls: value.successor_urls.clone(),
             retired_urls: value.retired_urls.clone(),
             lost_mark: stored.lost_mark.max(value.lost_mark),
             ..Record::clone(stored)
         };
+        record.keep_later_replicas(stored);
         let has_new_header = record != **stored;
         match record.merge_keys(value.keys.iter().cloned()) || has_new_header {
             true => Comparison::Behind(Box::new(record)),

@@ -324,6 +324,10 @@ impl LedgerState {
             Decision::PlaceStores(placement) => {
                 self.stores.placement = Some(placement.into());
             }
+            Decision::SetReplicaChanges { state, description } => {
+                self.replica_changes = state.into();
+                self.record_action("operator".into(), description, records)?;
+            }
             Decision::SetStoreCommands(store_commands) => {
                 self.stores.commands = store_commands.into();
             }

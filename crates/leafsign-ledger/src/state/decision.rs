@@ -180,6 +180,11 @@ pub enum Decision {
         ranges: Vec<Range<u64>>,
         description: String,
     },
+    /// `description` is for the audit log.
+    SetReplicaChanges {
+        state: Box<super::ReplicaChangeState>,
+        description: String,
+    },
 }
 
 /// What the copies of one change have in common.
@@ -513,7 +518,7 @@ impl Decision {
             | Self::RecordSkippedRanges(_)
             | Self::CoverSeals(_) => 4,
             Self::SupplyCertificateHashes(_) | Self::AcceptLostRecords { .. } => 5,
-            Self::SetSectors(_) => 5,
+            Self::SetSectors(_) | Self::SetReplicaChanges { .. } => 5,
         }
     }
 

@@ -48,6 +48,7 @@ impl LedgerState {
         self.header.cluster_version = self.header.get_entry_version();
         (self.header.epoch, self.header.covered_until_ms) = (epoch, start.covered_until_ms);
         self.absent_ceilings = Arc::new(start.absent_ceilings);
+        Arc::make_mut(&mut self.replica_changes).leaving_slot = None;
         match cause {
             EpochCause::Bootstrap { admin_token_hash, key_fingerprint } => {
                 self.header.key_fingerprint = Some(key_fingerprint);

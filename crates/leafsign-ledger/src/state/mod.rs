@@ -29,6 +29,7 @@ mod prefix;
 mod ranges;
 mod rate;
 mod records;
+mod replica_changes;
 mod revocations;
 mod sector_state;
 mod sectors;
@@ -77,6 +78,7 @@ pub use self::prefix::DELAYS_ANCHORS;
 pub use self::ranges::{RangeQueue, RangeSet};
 pub use self::rate::{MICROS_PER_SECOND, TeamRates, TokenBucket};
 pub use self::records::{BlobKind, Records};
+pub use self::replica_changes::ReplicaChangeState;
 pub use self::revocations::LoggedRevocations;
 pub use self::sector_state::SectorState;
 pub use self::signing::create_audit_record;
@@ -110,6 +112,7 @@ pub struct LedgerState {
     pub header: Header,
     pub history: History,
     pub members: Arc<Members>,
+    pub replica_changes: Arc<ReplicaChangeState>,
 
     // Keys, their trees, and the sessions that lease their leaves.
     /// Indexed by [`KeyIndex`]; a key is never removed.

@@ -185,6 +185,7 @@ impl Applier {
             unsaved_bytes: self.unsaved.0.max(self.archive_len - self.unsaved.1),
             key_count: self.state.keys.len(),
             members: self.state.members.clone(),
+            replica_changes: self.state.replica_changes.clone(),
             sessions: self.state.sessions.clone(),
             placement: self.state.stores.placement.clone(),
             store_commands: self.state.stores.commands.clone(),

@@ -33,6 +33,7 @@ pub struct AppliedSummary {
     pub accepted_losses: crate::state::AcceptedLosses,
     pub key_count: usize,
     pub members: Arc<Members>,
+    pub replica_changes: Arc<crate::state::ReplicaChangeState>,
     pub sessions: Arc<Sessions>,
     pub placement: Option<Arc<StorePlacement>>,
     pub store_commands: Arc<crate::reservations::StoreCommandState>,
@@ -69,6 +70,15 @@ struct RateEstimate {
 }
 
 impl AppliedSummary {
+    /// Returns `None` below cluster version 5, where the configuration names the replicas.
+    pub fn find_replicas(&self) -> Option<leafsign_protocol::ReplicaSet> {
+        let slots =
+            self.placement.as_ref().filter(|_| self.header.has_version_5())?.layout.get_slots();
+        let mut addresses = self.replica_changes.addresses.clone();
+        addresses.retain(|slot, _| slots.contains(*slot));
+        Some(leafsign_protocol::ReplicaSet { epoch: self.header.epoch, slots, addresses })
+    }
+
     pub fn get_applied_count(&self) -> u64 {
         self.mark.map_or(0, |mark| mark.position.index + 1)
     }

@@ -13,6 +13,9 @@ impl Core {
         frame: ReplicaFrame,
         context: &mut Context<'_>,
     ) {
+        if !self.replicas.is_linked(slot) {
+            return;
+        }
         // A ledger whose clock is behind may have been resumed from a memory snapshot.
         let lag_ms = context.time.wall_ms.saturating_sub(frame.wall_time_ms);
         if u128::from(lag_ms) > self.config.max_clock_error.as_millis() {
@@ -66,7 +69,9 @@ impl Core {
         let Some(heartbeat) = self.replicas.record_reply(now, slot, &reply) else {
             return;
         };
+        let removed_slots = reply.replicas.0.map(|replicas| self.replicas.adopt_replicas(replicas));
         self.set_readiness(slot, reply.readiness);
+        removed_slots.into_iter().flatten().for_each(|slot| self.handle_link_reset(slot));
         if !self.replicas.has_current_revocations() {
             return;
         }

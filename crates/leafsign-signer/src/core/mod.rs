@@ -33,7 +33,7 @@ use leafsign_protocol::signer::{
     HeartbeatDetails, Readiness, ReplicaFrame, SignRequest, SignerEvidence, SignerHeartbeat,
     SignerMessage,
 };
-use leafsign_protocol::{ErrorCode, SessionId, Slot, TokenHash};
+use leafsign_protocol::{ErrorCode, ReplicaSet, SessionId, Slot, SlotSet, TokenHash};
 use serde::Serialize;
 
 pub use admission::{Client, FairBudget};
@@ -79,7 +79,8 @@ pub struct Core {
 #[derive(Clone, Debug)]
 pub struct CoreConfig {
     pub name: CompactString,
-    pub replica_count: u8,
+    /// The replicas until one of them reports those of the log.
+    pub slots: SlotSet,
     /// Threads that run jobs; it sizes the windows of jobs that are handed out at once.
     pub thread_count: usize,
     /// A longer gap in either clock ends the session.
@@ -143,6 +144,8 @@ pub enum Input {
     },
     /// Frames to or from this replica may have been lost. Until this input, a link loses none.
     LinkReset(Slot),
+    /// The configuration file now lists these replicas.
+    ConfiguredSlots(SlotSet),
     /// The output of an [`Action::Run`].
     JobFinished(JobOutput),
     /// The receipts of [`Action::Sign`] jobs whose callers have been answered.
@@ -232,7 +235,7 @@ impl CoreConfig {
         const MEBIBYTE: usize = 1 << 20;
         Self {
             name: name.into(),
-            replica_count,
+            slots: SlotSet::from_count(replica_count),
             thread_count,
             max_pause: Duration::from_secs(10),
             max_clock_error: Duration::from_secs(10),
@@ -257,7 +260,7 @@ impl Core {
             previous_time: time,
             next_heartbeat_at: time.monotonic,
             last_home_at: time.monotonic,
-            replicas: Replicas::new(config.replica_count, first_counter),
+            replicas: Replicas::new(config.slots, first_counter),
             evidence: ObservedMarks { saved },
             session: Session::new(session_id),
             admission: Admission::new(config.queue_capacity),
@@ -288,6 +291,7 @@ impl Core {
             }
             Input::Frame { slot, frame } => self.handle_frame(slot, frame, context),
             Input::LinkReset(slot) => self.handle_link_reset(slot),
+            Input::ConfiguredSlots(slots) => self.replicas.set_configured_slots(slots),
             Input::JobFinished(output) => self.handle_job_output(output, context),
             Input::SignJobsFinished(receipts) => self.finish_sign_jobs(receipts, context),
             Input::SignJobDetached(permit) => self.signing.cancel_permit(permit),
@@ -317,6 +321,11 @@ impl Core {
         self.dispatch_bound_requests(context);
         self.trees.issue_prefetches(self.session.id, &self.replicas, context);
         self.tree_jobs.issue_slices(context);
+    }
+
+    /// Returns the replicas to which the driver must keep links, besides the configured additions.
+    pub fn get_replicas(&self) -> &std::sync::Arc<ReplicaSet> {
+        self.replicas.get_replica_set()
     }
 
     /// Returns the monotonic time at which the next [`Input::Timeout`] is due.

@@ -1,6 +1,7 @@
 //! The health of each replica as heartbeats show it, and the choice of the home replica.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_flow::{LinkBacklog, RoundTripEstimator};
@@ -8,7 +9,7 @@ use leafsign_protocol::signer::{
     CONGESTION_DELAY, HeartbeatReply, Readiness, ReplicaFrame, ReplicaMessage, ShortcutRole,
     SignerMessage,
 };
-use leafsign_protocol::{Mark, Slot};
+use leafsign_protocol::{Mark, ReplicaSet, Slot, SlotSet};
 
 use super::{Action, Context, Time};
 
@@ -24,10 +25,18 @@ const HEARTBEAT_HISTORY_COUNT: usize = 32;
 
 #[derive(Clone, Debug)]
 pub(super) struct Replicas {
+    /// By slot, also for the removed ones.
     replicas: Vec<Replica>,
+    /// Those of `replica_set`, and the configured ones that it has never had.
+    linked_slots: SlotSet,
+    configured_slots: SlotSet,
+    /// The latest that a replica has reported, or else the configured ones.
+    replica_set: Arc<ReplicaSet>,
     home: Option<Slot>,
     /// Those that have answered a heartbeat since the process started or had a clock gap.
     replied_slots: BTreeSet<Slot>,
+    /// Whether those were a majority before the latest change of the replicas.
+    had_majority: bool,
     heartbeats: VecDeque<SentHeartbeat>,
     next_counter: u64,
 }
@@ -106,9 +115,9 @@ impl Replica {
     }
 }
 
-impl Replicas {
-    pub fn new(replica_count: u8, first_counter: u64) -> Self {
-        let replica = Replica {
+impl Replica {
+    fn new(first_counter: u64) -> Self {
+        Self {
             readiness: Readiness::NotReady,
             is_lagging: false,
             cluster_version: 0,
@@ -123,14 +132,60 @@ impl Replicas {
             reply_due_at: None,
             last_frame_at: Duration::ZERO,
             is_clock_lag_reported: false,
-        };
+        }
+    }
+}
+
+impl Replicas {
+    pub fn new(slots: SlotSet, first_counter: u64) -> Self {
         Self {
-            replicas: vec![replica; replica_count.into()],
+            replicas: vec![Replica::new(first_counter); slots.get_end()],
+            linked_slots: slots,
+            configured_slots: slots,
+            replica_set: ReplicaSet { slots, ..ReplicaSet::default() }.into(),
+            had_majority: false,
             home: None,
             replied_slots: BTreeSet::new(),
             heartbeats: VecDeque::new(),
             next_counter: first_counter,
         }
+    }
+
+    pub fn get_replica_set(&self) -> &Arc<ReplicaSet> {
+        &self.replica_set
+    }
+
+    /// Follows `replicas` unless it knows later ones, and returns the slots that they remove.
+    pub fn adopt_replicas(&mut self, replicas: Arc<ReplicaSet>) -> Vec<Slot> {
+        if replicas.get_rank() < self.replica_set.get_rank() || replicas == self.replica_set {
+            return Vec::new();
+        }
+        // The configured replicas may be former ones, whose majority shows nothing.
+        self.had_majority = self.has_current_revocations()
+            && (self.replica_set.is_logged() || self.replica_set.slots == replicas.slots);
+        let earlier_slots = self.list_slots();
+        self.replica_set = replicas;
+        self.add_replicas();
+        earlier_slots.filter(|slot| !self.is_linked(*slot)).collect()
+    }
+
+    pub fn set_configured_slots(&mut self, slots: SlotSet) {
+        self.configured_slots = slots;
+        if !self.replica_set.is_logged() && self.replica_set.slots != slots {
+            self.replica_set = ReplicaSet { slots, ..ReplicaSet::default() }.into();
+        }
+        self.add_replicas();
+        self.choose_home();
+    }
+
+    pub fn is_linked(&self, slot: Slot) -> bool {
+        self.linked_slots.contains(slot)
+    }
+
+    fn add_replicas(&mut self) {
+        self.linked_slots = self.replica_set.slots.with_additions(self.configured_slots);
+        let count = self.linked_slots.get_end().max(self.replicas.len());
+        self.replicas.resize(count, Replica::new(self.next_counter));
     }
 
     pub fn get_home(&self) -> Option<Slot> {
@@ -162,18 +217,18 @@ impl Replicas {
             (2, None) if !followers.is_empty() => followers.remove(0),
             _ => return None,
         };
-        Some((leader, *followers.get((self.replicas.len() / 2).checked_sub(1)?)?))
+        Some((leader, *followers.get((self.replica_set.slots.len() / 2).checked_sub(1)?)?))
     }
 
     pub fn list_slots(&self) -> impl Iterator<Item = Slot> + Clone + use<> {
-        (0..self.replicas.len() as u8).map(Slot)
+        self.linked_slots.iter()
     }
 
     /// Returns whether a majority has reported its revocations, which each first reply on a
     /// connection does. Until then no replica is used: the signer's own files may be older than a
     /// revocation, and any majority includes a replica that has logged it.
     pub fn has_current_revocations(&self) -> bool {
-        2 * self.replied_slots.len() > self.replicas.len()
+        self.had_majority || self.replica_set.slots.has_majority(self.replied_slots.iter().copied())
     }
 
     /// Counts `slot` towards that majority, unless the heartbeat `counter` precedes a clock gap.
@@ -220,7 +275,7 @@ impl Replicas {
         if self.home.is_some() || !self.has_current_revocations() {
             return None;
         }
-        self.replicas.iter().find_map(|replica| match &replica.readiness {
+        self.list_slots().find_map(|slot| match &self.get_replica(slot).readiness {
             Readiness::Sealed(reason) => Some(reason.as_str()),
             _ => None,
         })
@@ -324,6 +379,7 @@ impl Replicas {
     /// Makes the replies to all heartbeats sent so far unknown, and the earlier ones outdated.
     pub fn discard_replies(&mut self) {
         self.replied_slots.clear();
+        self.had_majority = false;
         self.heartbeats.clear();
         self.replicas.iter_mut().for_each(|replica| replica.reply_due_at = None);
     }

@@ -212,6 +212,7 @@ impl Harness {
                 let replica = self.replicas[slot.0 as usize].clone();
                 let Some(readiness) = replica.readiness else { continue };
                 let reply = HeartbeatReply {
+                    replicas: Default::default(),
                     counter,
                     mark: (readiness == Readiness::Ready).then_some(self.mark),
                     readiness,

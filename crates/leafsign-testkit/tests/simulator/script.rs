@@ -343,7 +343,6 @@ pub fn create_raft_follower() -> (Raft, [ReplicaId; 3]) {
     [first, second].into_iter().for_each(|entry| log.append(entry));
     let timeout = Duration::from_secs(1);
     let config = Config {
-        replica_count: 3,
         heartbeat_interval: timeout,
         suspicion_timeout: timeout,
         election_timeout: timeout,

@@ -100,8 +100,7 @@ async fn run_replica(config: &LedgerConfig, config_path: &Path) -> anyhow::Resul
         replica.shut_down();
         tokio::time::sleep(SHUTDOWN_TIMEOUT).await;
     };
-    let update_links =
-        |addresses: &[String]| host.links.iter().for_each(|link| link.select_address(addresses));
+    let update_links = |addresses: &[String]| host.links.set_configured_addresses(addresses);
     let result = tokio::select! {
         result = replica.wait_for_exit() => result,
         never = follow_ledger_addresses(config_path, update_links) => match never {},

@@ -201,7 +201,7 @@ async fn recover_restored(
     let admin_token = args.replace_admin_tokens.then(generate_token);
     // A dry run destroys no entry, and `wait_for_known_nodes` has named the missing replicas.
     let abandoned_replicas = match args.dry_run {
-        true => (0..operator.addresses.len() as u8).map(|slot| Slot(slot).to_string()).collect(),
+        true => operator.list_slots().iter().map(Slot::to_string).collect(),
         false => args.abandon_replica.clone(),
     };
     let request = RestoreRequest {

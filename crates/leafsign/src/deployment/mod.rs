@@ -8,6 +8,7 @@
 //! ```
 
 mod registry;
+mod slots;
 mod spec;
 
 use std::path::{Path, PathBuf};
@@ -16,6 +17,7 @@ use anyhow::{Context, bail, ensure};
 use leafsign_client::ClientConfig;
 use leafsign_process::config::{load_toml, read_text};
 use leafsign_protocol::operator::OPERATOR_NAME;
+use leafsign_protocol::{REMOVED_ADDRESS, SlotSet};
 use leafsign_signer::SignerConfig;
 use leafsign_transport::authority::CertifiedPem;
 use leafsign_transport::{Role, TlsFiles};
@@ -23,6 +25,7 @@ use serde::Serialize;
 use toml::{Table, Value};
 
 use self::registry::{AUTHORITY_DIRECTORY, KEY_ENCRYPTION_KEY_FILE, Registry};
+pub use self::slots::{change_slots, keep_slots};
 pub use self::spec::{Node, Spec};
 use crate::files::{PUBLIC_MODE, SECRET_MODE, create_file, replace_file};
 use crate::node::{HEADS_FIELD, HEADS_FILE, LedgerConfig, STORES_FIELD};
@@ -45,6 +48,7 @@ pub struct Changes<'a> {
     pub renews_certificates: bool,
     /// Revokes this node's certificates, gives it a new one, and lets its address change.
     pub replaced_node: Option<&'a str>,
+    /// Accepts other addresses and slots for the ledgers.
     pub may_move_ledgers: bool,
 }
 
@@ -81,14 +85,12 @@ pub fn write_deployment(
     let mut report = Report { issued: Vec::new(), revoked, is_new_generation };
 
     for &(role, name, hosts) in &identities {
-        let files = list_tls_files(&output_directory.join(name));
-        let [certificate, key] = [&files.certificate_file, &files.key_file]
-            .map(|path| read_text(path).unwrap_or_default());
-        let pem = CertifiedPem { certificate, key: key.into() };
-        if changes.renews_certificates || !registry.is_current(&pem, name, hosts) {
+        let directory = output_directory.join(name);
+        if changes.renews_certificates
+            || !has_current_certificate(&registry, &directory, name, hosts)
+        {
             let pem = registry.issue_certificate(role, name, hosts, spec.certificate_validity)?;
-            replace_file(&files.key_file, &pem.key, SECRET_MODE)?;
-            replace_file(&files.certificate_file, &pem.certificate, PUBLIC_MODE)?;
+            write_certificate(&directory, &pem)?;
             report.issued.push(name.to_owned());
         }
     }
@@ -97,13 +99,7 @@ pub fn write_deployment(
         replace_file(&output_directory.join(name).join(CA_FILE), &trust_file, PUBLIC_MODE)?;
     }
     for (node, config) in spec.list_nodes().zip(configs) {
-        write_node_config(&get_config_path(output_directory, node), config)?;
-    }
-    for node in &spec.ledgers {
-        let path = output_directory.join(&node.name).join(KEY_ENCRYPTION_KEY_FILE);
-        if !path.exists() {
-            create_file(&path, &registry.key_encryption_key, SECRET_MODE)?;
-        }
+        write_node_files(&registry, output_directory, node, config)?;
     }
     for (_, name) in OPERATORS {
         let tls = list_tls_files(Path::new(name));
@@ -115,6 +111,58 @@ pub fn write_deployment(
     replace_file(&output_directory.join(CA_FILE), &registry.ca_certificate, PUBLIC_MODE)?;
     write_client_files(spec, output_directory)?;
     Ok(report)
+}
+
+/// Writes the directories of the nodes that have none and of the ledgers in `added_slots`, and leaves
+/// the running nodes' files as they are. `addresses` has the ledgers of the spec and those that still
+/// run. Returns the nodes that get a certificate.
+pub fn write_new_nodes(
+    spec: &Spec,
+    output_directory: &Path,
+    addresses: Vec<String>,
+    added_slots: SlotSet,
+) -> anyhow::Result<Vec<String>> {
+    let configs: Vec<_> =
+        spec.list_nodes().map(|node| create_node_config(spec, node)).collect::<Result<_, _>>()?;
+    let mut registry = open_registry(output_directory)?;
+    check_key_encryption_keys(spec, output_directory, &registry.key_encryption_key)?;
+    ensure!(
+        !registry.merge_output(output_directory)?,
+        "the authority directory is a restored copy, so every earlier certificate is revoked. First run \
+         `leafsign cluster init` with the spec of the running cluster, and install its files"
+    );
+    registry.set_ledger_addresses(addresses)?;
+    let mut issued_names = Vec::new();
+    for (node, config) in spec.list_nodes().zip(configs) {
+        let Node { role, name, certificate_hosts, .. } = node;
+        let directory = output_directory.join(name);
+        // The configuration is written last, so an interrupted run leaves none.
+        let is_new = !get_config_path(output_directory, node).exists();
+        if !is_new && node.find_slot().is_none_or(|slot| !added_slots.contains(slot)) {
+            continue;
+        }
+        if !has_current_certificate(&registry, &directory, name, certificate_hosts) {
+            let pem = registry.issue_certificate(
+                *role,
+                name,
+                certificate_hosts,
+                spec.certificate_validity,
+            )?;
+            write_certificate(&directory, &pem)?;
+            issued_names.push(name.clone());
+        }
+        replace_file(&directory.join(CA_FILE), &registry.format_trust_file()?, PUBLIC_MODE)?;
+        write_node_files(&registry, output_directory, node, config)?;
+    }
+    Ok(issued_names)
+}
+
+/// Returns the ledgers' addresses by slot, as the latest run has left them. A new cluster has none.
+pub fn read_ledger_addresses(output_directory: &Path) -> anyhow::Result<Vec<String>> {
+    match has_authority(output_directory) {
+        true => Ok(Registry::open(output_directory)?.get_ledger_addresses().to_vec()),
+        false => Ok(Vec::new()),
+    }
 }
 
 /// Returns the path of `node`'s configuration file.
@@ -147,22 +195,53 @@ fn open_registry(output_directory: &Path) -> anyhow::Result<Registry> {
 }
 
 fn check_ledger_moves(spec: &Spec, previous: &[String], changes: &Changes) -> anyhow::Result<()> {
-    ensure!(
-        previous.is_empty() || previous.len() == spec.ledgers.len(),
-        "this cluster has {} ledgers, not {}; their number cannot change",
-        previous.len(),
-        spec.ledgers.len()
-    );
-    for (Node { name, address, .. }, previous) in spec.ledgers.iter().zip(previous) {
-        if address != previous && !changes.may_move_ledgers && changes.replaced_node != Some(name) {
+    if previous.is_empty() || changes.may_move_ledgers {
+        return Ok(());
+    }
+    let (previous_count, count) = (SlotSet::from_addresses(previous).len(), spec.ledgers.len());
+    ensure!(previous_count == count, "{}", slots::describe_other_count(previous_count, count));
+    for (Node { name, address, .. }, slot) in spec.ledgers.iter().zip(spec.get_slots().iter()) {
+        let previous = previous.get(usize::from(slot.0)).map_or(REMOVED_ADDRESS, String::as_str);
+        if address != previous && changes.replaced_node != Some(name) {
             bail!(
-                "the spec moves {name} from {previous} to {address}; keep the ledgers in their \
-                 order, or run `leafsign cluster replace --node {name}` for a new machine, or pass \
+                "the spec moves {name} from {previous} to {address}; run `leafsign cluster apply` to exchange a \
+                 running machine, or `leafsign cluster replace --node {name}` for a lost one, or pass \
                  --move-ledgers for a restore onto new machines"
             );
         }
     }
     Ok(())
+}
+
+fn has_current_certificate(
+    registry: &Registry,
+    directory: &Path,
+    name: &str,
+    hosts: &[String],
+) -> bool {
+    let files = list_tls_files(directory);
+    let [certificate, key] =
+        [&files.certificate_file, &files.key_file].map(|path| read_text(path).unwrap_or_default());
+    registry.is_current(&CertifiedPem { certificate, key: key.into() }, name, hosts)
+}
+
+fn write_certificate(directory: &Path, pem: &CertifiedPem) -> anyhow::Result<()> {
+    let files = list_tls_files(directory);
+    replace_file(&files.key_file, &pem.key, SECRET_MODE)?;
+    replace_file(&files.certificate_file, &pem.certificate, PUBLIC_MODE)
+}
+
+fn write_node_files(
+    registry: &Registry,
+    output_directory: &Path,
+    node: &Node,
+    config: Table,
+) -> anyhow::Result<()> {
+    let key_path = output_directory.join(&node.name).join(KEY_ENCRYPTION_KEY_FILE);
+    if node.find_slot().is_some() && !key_path.exists() {
+        create_file(&key_path, &registry.key_encryption_key, SECRET_MODE)?;
+    }
+    write_node_config(&get_config_path(output_directory, node), config)
 }
 
 fn write_node_config(path: &Path, config: Table) -> anyhow::Result<()> {

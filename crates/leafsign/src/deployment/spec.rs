@@ -9,13 +9,14 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use leafsign_ledger::reservations::StoreLayout;
 use leafsign_process::config::load_toml;
-use leafsign_protocol::Slot;
 use leafsign_protocol::limits::check_name;
+use leafsign_protocol::{MAX_REPLICA_COUNT, Slot, SlotSet};
 use leafsign_store::StoreUrl;
 use leafsign_transport::Role;
 use serde::Deserialize;
 use toml::{Table, Value};
 
+use super::slots::{LedgerEntry, assign_first_slots};
 use crate::node::{HEADS_FIELD, STORES_FIELD, check_head_stores, parse_store_urls};
 
 const DEFAULT_LEDGER_PORT: u16 = 7100;
@@ -34,6 +35,9 @@ pub struct Spec {
     pub ledgers: Vec<Node>,
     pub signers: Vec<Node>,
     pub regions: Vec<Region>,
+    /// By slot, as in a configuration's `ledgers`.
+    ledger_addresses: Vec<String>,
+    file: SpecFile,
 }
 
 pub struct Node {
@@ -48,7 +52,7 @@ pub struct Node {
     pub settings: Table,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Region {
     pub name: String,
@@ -61,11 +65,12 @@ pub struct Region {
     signers: Vec<Value>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct SpecFile {
     #[serde(default)]
     reservation_stores: Vec<String>,
+    /// In the order of the ledgers in the file.
     head_stores: Option<Vec<usize>>,
     certificate_days: Option<NonZeroU16>,
     data_root: Option<PathBuf>,
@@ -83,6 +88,7 @@ struct NodeFields {
     port: Option<NonZeroU16>,
     metrics_port: Option<NonZeroU16>,
     name: Option<String>,
+    slot: Option<Slot>,
     listen: Option<SocketAddr>,
     #[serde(default)]
     extra_hosts: Vec<String>,
@@ -91,13 +97,31 @@ struct NodeFields {
 }
 
 impl Spec {
+    /// Gives the ledgers the slots of a new cluster.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        Self::from_file(path, load_toml(path)?).with_context(|| path.display().to_string())
+        let file: SpecFile = load_toml(path)?;
+        let addresses = file.list_ledger_entries().and_then(|entries| assign_first_slots(&entries));
+        let spec = addresses.and_then(|addresses| Self::from_file(path, file, addresses));
+        spec.with_context(|| path.display().to_string())
+    }
+
+    /// Gives the ledgers the slots that `assign_slots` returns for them and `previous_addresses`.
+    pub fn with_slots(
+        self,
+        assign_slots: fn(&[LedgerEntry], &[String]) -> anyhow::Result<Vec<String>>,
+        previous_addresses: &[String],
+    ) -> anyhow::Result<Self> {
+        let addresses = assign_slots(&self.file.list_ledger_entries()?, previous_addresses)?;
+        Self::from_file(&self.path, self.file, addresses)
+    }
+
+    pub fn get_slots(&self) -> SlotSet {
+        SlotSet::from_addresses(&self.ledger_addresses)
     }
 
     pub fn get_store_layout(&self) -> StoreLayout {
         let urls = Vec::from_iter(self.reservation_stores.iter().map(ToString::to_string));
-        StoreLayout::new(&urls, &self.head_stores, self.ledgers.len() as u8)
+        StoreLayout::new(&urls, &self.head_stores, self.get_slots())
     }
 
     pub fn list_nodes(&self) -> impl Iterator<Item = &Node> {
@@ -105,22 +129,27 @@ impl Spec {
     }
 
     pub fn list_ledger_addresses(&self) -> Vec<String> {
-        self.ledgers.iter().map(|node| node.address.clone()).collect()
+        self.ledger_addresses.clone()
     }
 
-    fn from_file(path: &Path, file: SpecFile) -> anyhow::Result<Self> {
-        let ledger_count: usize = file.regions.iter().map(|region| region.ledgers.len()).sum();
-        ensure!(
-            [3, 5].contains(&ledger_count),
-            "field `regions.ledgers`: the regions list {ledger_count} ledgers; list 3 or 5 in total"
-        );
-        let data_root = file.data_root.unwrap_or_else(|| DEFAULT_DATA_ROOT.into());
+    fn from_file(
+        path: &Path,
+        file: SpecFile,
+        ledger_addresses: Vec<String>,
+    ) -> anyhow::Result<Self> {
+        let find_index =
+            |(address, _): &LedgerEntry| ledger_addresses.iter().position(|it| it == address);
+        let entries = file.list_ledger_entries()?;
+        let slot_indexes =
+            Vec::from_iter(entries.iter().map(|it| find_index(it).expect("each has a slot")));
+        let (ledger_count, slots) = (entries.len(), SlotSet::from_addresses(&ledger_addresses));
+        let data_root = file.data_root.clone().unwrap_or_else(|| DEFAULT_DATA_ROOT.into());
         let (mut ledgers, mut signers) = (Vec::new(), Vec::new());
         for (region_index, region) in file.regions.iter().enumerate() {
             check_region(region, &file.regions)
                 .with_context(|| format!("field `regions[{region_index}]`"))?;
             for (index, entry) in region.ledgers.iter().enumerate() {
-                let role = Role::Replica(Slot(ledgers.len() as u8));
+                let role = Role::Replica(Slot(slot_indexes[ledgers.len()] as u8));
                 let node = Node::from_entry(entry, &file.ledger, role, region, &data_root);
                 let field = || format!("field `regions[{region_index}].ledgers[{index}]`");
                 ledgers.push(node.with_context(field)?);
@@ -136,7 +165,7 @@ impl Spec {
         let certificate_validity = Duration::from_secs(u64::from(days) * 86_400);
         let reservation_stores = parse_stores(&file.reservation_stores, &ledgers)
             .with_context(|| format!("field `{STORES_FIELD}`"))?;
-        let head_stores = file.head_stores.unwrap_or_else(|| {
+        let listed_stores = file.head_stores.clone().unwrap_or_else(|| {
             let regions = file.regions.iter().enumerate();
             let indexes = regions.flat_map(|(index, region)| vec![index; region.ledgers.len()]);
             match file.regions.len() == reservation_stores.len() {
@@ -144,8 +173,19 @@ impl Spec {
                 false => (0..ledger_count).map(|slot| slot % reservation_stores.len()).collect(),
             }
         });
-        check_head_stores(&reservation_stores, &head_stores, ledger_count)
-            .with_context(|| format!("field `{HEADS_FIELD}`"))?;
+        check_head_stores(
+            &reservation_stores,
+            &listed_stores,
+            SlotSet::from_count(ledger_count as u8),
+        )
+        .with_context(|| format!("field `{HEADS_FIELD}`"))?;
+        let mut head_stores =
+            Vec::from_iter((0..slots.get_end()).map(|it| it % reservation_stores.len()));
+        slot_indexes
+            .iter()
+            .zip(listed_stores)
+            .for_each(|(index, store)| head_stores[*index] = store);
+        ledgers.sort_by_key(Node::find_slot);
         let spec = Self {
             reservation_stores,
             head_stores,
@@ -153,7 +193,9 @@ impl Spec {
             certificate_validity,
             ledgers,
             signers,
-            regions: file.regions,
+            regions: file.regions.clone(),
+            ledger_addresses,
+            file,
         };
         let (mut addresses, mut names) = (BTreeSet::new(), BTreeSet::new());
         for Node { address, name, .. } in spec.list_nodes() {
@@ -170,7 +212,60 @@ impl Spec {
     }
 }
 
+impl SpecFile {
+    fn list_ledger_entries(&self) -> anyhow::Result<Vec<LedgerEntry>> {
+        let mut entries = Vec::new();
+        for (region_index, region) in self.regions.iter().enumerate() {
+            for (index, entry) in region.ledgers.iter().enumerate() {
+                let read_entry = |fields: NodeFields| {
+                    let (host, port) = fields.parse_endpoint(DEFAULT_LEDGER_PORT)?;
+                    Ok((format_address(&host, port), fields.slot))
+                };
+                let entry = NodeFields::parse(entry, &self.ledger).and_then(read_entry);
+                let field = || format!("field `regions[{region_index}].ledgers[{index}]`");
+                entries.push(entry.with_context(field)?);
+            }
+        }
+        ensure!(
+            (1..=MAX_REPLICA_COUNT).contains(&entries.len()),
+            "field `regions.ledgers`: the regions list {} ledgers; list 1 to {MAX_REPLICA_COUNT} in total",
+            entries.len()
+        );
+        Ok(entries)
+    }
+}
+
+impl NodeFields {
+    fn parse(entry: &Value, defaults: &Table) -> anyhow::Result<Self> {
+        let mut table = defaults.clone();
+        match entry {
+            Value::String(host) => table.extend([("host".into(), host.as_str().into())]),
+            Value::Table(fields) => table.extend(fields.clone()),
+            _ => bail!("write \"HOST\", \"HOST:PORT\" or {{ host = \"HOST\", port = PORT }}"),
+        }
+        ensure!(!table.contains_key("ledgers"), "`ledgers` follows from the spec; remove it");
+        if let Some(field) =
+            [STORES_FIELD, HEADS_FIELD].into_iter().find(|field| table.contains_key(*field))
+        {
+            bail!("`{field}` is a top-level field; move it to the first line of the spec");
+        }
+        table.try_into().map_err(super::flatten_error)
+    }
+
+    fn parse_endpoint(&self, default_port: u16) -> anyhow::Result<(String, u16)> {
+        let (host, own_port) = parse_host(&self.host)?;
+        Ok((host, own_port.or(self.port).map_or(default_port, NonZeroU16::get)))
+    }
+}
+
 impl Node {
+    pub fn find_slot(&self) -> Option<Slot> {
+        match self.role {
+            Role::Replica(slot) => Some(slot),
+            _ => None,
+        }
+    }
+
     /// Returns the base URL of a signer.
     pub fn get_endpoint(&self) -> String {
         format!("https://{}", self.address)
@@ -183,27 +278,11 @@ impl Node {
         region: &Region,
         data_root: &Path,
     ) -> anyhow::Result<Self> {
-        let mut table = defaults.clone();
-        match entry {
-            Value::String(host) => table.extend([("host".into(), host.as_str().into())]),
-            Value::Table(fields) => table.extend(fields.clone()),
-            _ => bail!("write \"HOST\", \"HOST:PORT\" or {{ host = \"HOST\", port = PORT }}"),
-        }
-        if let Some(field) =
-            ["slot", "ledgers"].into_iter().find(|field| table.contains_key(*field))
-        {
-            bail!("`{field}` follows from the spec; remove it");
-        }
-        if let Some(field) =
-            [STORES_FIELD, HEADS_FIELD].into_iter().find(|field| table.contains_key(*field))
-        {
-            bail!("`{field}` is a top-level field; move it to the first line of the spec");
-        }
-        let fields: NodeFields = table.try_into().map_err(super::flatten_error)?;
-        let (host, own_port) = parse_host(&fields.host)?;
+        let fields = NodeFields::parse(entry, defaults)?;
+        ensure!(role != Role::Signer || fields.slot.is_none(), "a signer has no `slot`; remove it");
         let default_port =
             if role == Role::Signer { DEFAULT_SIGNER_PORT } else { DEFAULT_LEDGER_PORT };
-        let port = own_port.or(fields.port).map_or(default_port, NonZeroU16::get);
+        let (host, port) = fields.parse_endpoint(default_port)?;
         let name = match (role, fields.name) {
             (Role::Signer, Some(name)) => name,
             (Role::Signer, None) => derive_signer_name(&host, port),
@@ -216,7 +295,6 @@ impl Node {
             "`name` is {name:?}; start it with \"signer-\""
         );
 
-        let is_ipv6 = host.contains(':');
         // A DNS name can resolve to either family, and `[::]` accepts both.
         let any_ip: IpAddr = if host.parse::<Ipv4Addr>().is_err() {
             Ipv6Addr::UNSPECIFIED.into()
@@ -234,7 +312,7 @@ impl Node {
         }
         settings.extend(fields.settings);
 
-        let address = if is_ipv6 { format!("[{host}]:{port}") } else { format!("{host}:{port}") };
+        let address = format_address(&host, port);
         let mut certificate_hosts = Vec::new();
         if role == Role::Signer {
             certificate_hosts.push(host);
@@ -244,6 +322,10 @@ impl Node {
         }
         Ok(Self { name, role, region: region.name.clone(), address, certificate_hosts, settings })
     }
+}
+
+fn format_address(host: &str, port: u16) -> String {
+    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
 }
 
 fn parse_stores(urls: &[String], ledgers: &[Node]) -> anyhow::Result<Vec<StoreUrl>> {

@@ -9,7 +9,7 @@ use leafsign_ledger::{KeyEncryptionKey, ReplicaConfig, Timing};
 use leafsign_process::config::{
     ConfigError, check_ledger_addresses, load_toml, read_text, resolve_path,
 };
-use leafsign_protocol::Slot;
+use leafsign_protocol::{Slot, SlotSet};
 use leafsign_transport::TlsFiles;
 use serde::Deserialize;
 use zeroize::Zeroizing;
@@ -36,9 +36,9 @@ pub struct LedgerConfig {
     pub metrics_listen: Option<SocketAddr>,
     pub data_dir: PathBuf,
     pub key_encryption_key_file: PathBuf,
-    /// `host:port` of every replica, in slot order.
+    /// `host:port` of every replica, by slot. The log adds and removes replicas in a running cluster.
     pub ledgers: Vec<String>,
-    /// One URL or three; see [`leafsign_store::StoreUrl`].
+    /// 1 to 7 URLs; see [`leafsign_store::StoreUrl`].
     #[serde(default)]
     pub reservation_stores: Vec<String>,
     /// See [`ReplicaConfig::head_stores`].
@@ -61,8 +61,9 @@ impl LedgerConfig {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let mut config: Self = load_toml(path)?;
         check_ledger_addresses(path, &config.ledgers)?;
-        if usize::from(config.slot.0) >= config.ledgers.len() {
-            let problem = format!("it is {}; use 0 to {}", config.slot.0, config.ledgers.len() - 1);
+        let slots = SlotSet::from_addresses(&config.ledgers);
+        if !slots.contains(config.slot) {
+            let problem = format!("it is {}, but `ledgers` lists only {slots}", config.slot.0);
             return Err(ConfigError::for_field(path, "slot", problem));
         }
         resolve_path(path, &mut config.data_dir);
@@ -76,7 +77,7 @@ impl LedgerConfig {
             config.head_stores = load_toml::<HeadsFile>(&heads_path)?.head_stores;
             source_path = &heads_path;
         }
-        check_head_stores(&stores, &config.head_stores, config.ledgers.len())
+        check_head_stores(&stores, &config.head_stores, slots)
             .map_err(|error| ConfigError::for_field(source_path, HEADS_FIELD, error))?;
         Ok(config)
     }
@@ -85,7 +86,8 @@ impl LedgerConfig {
     pub fn create_replica_config(&self) -> anyhow::Result<ReplicaConfig> {
         let key = read_key_encryption_key(&self.key_encryption_key_file)
             .context("field `key_encryption_key_file`")?;
-        let mut config = ReplicaConfig::new(self.slot, self.ledgers.len() as u8, key);
+        let mut config = ReplicaConfig::new(self.slot, 0, key);
+        config.slots = SlotSet::from_addresses(&self.ledgers);
         config.timing = self.timing;
         config.reservation_stores.clone_from(&self.reservation_stores);
         config.head_stores.clone_from(&self.head_stores);

@@ -11,8 +11,8 @@ use leafsign_protocol::operator::{
     OperatorCertificate, OperatorFrame, OperatorReply, OperatorReplyFrame, OperatorRequest,
     RevokedCertificates,
 };
-use leafsign_protocol::{Address, Priority, Slot, decode, encode};
-use leafsign_transport::{CertificateInfo, Credentials, Link, Role, Server};
+use leafsign_protocol::{Address, Priority, ReplicaSet, Slot, decode, encode};
+use leafsign_transport::{CertificateInfo, Credentials, Link, ReplicaLinks, Role, Server};
 
 use super::LedgerConfig;
 
@@ -21,7 +21,7 @@ pub struct SystemHost {
     server: Server,
     credentials: Arc<Credentials>,
     /// The links to the other replicas.
-    pub links: Vec<Link>,
+    pub links: ReplicaLinks,
     recipients: Arc<OnceLock<(Driver, Weak<SystemHost>)>>,
 }
 
@@ -46,20 +46,20 @@ impl SystemHost {
             }
         };
         let server = Server::bind_with_resets(config.listen, credentials.clone(), on_frame, drop)?;
-        let peers = (0..).map(Slot).zip(&config.ledgers).filter(|(slot, _)| *slot != config.slot);
-        let connect = |(slot, address): (Slot, &String)| {
-            let receiver = recipients.clone();
+        let (link_recipients, link_credentials) = (recipients.clone(), credentials.clone());
+        let connect = move |slot: Slot, address: String| {
+            let receiver = link_recipients.clone();
             let on_reset = move || {
                 if let Some((replica, _)) = receiver.get() {
                     replica.handle_link_reset(slot);
                 }
             };
-            Link::connect_with_resets(address.clone(), slot, credentials.clone(), drop, on_reset)
+            Link::connect_with_resets(address, slot, link_credentials.clone(), drop, on_reset)
         };
         Ok(Self {
             server,
             credentials: credentials.clone(),
-            links: peers.map(connect).collect(),
+            links: ReplicaLinks::new(&config.ledgers, Some(config.slot), connect),
             recipients,
         })
     }
@@ -70,7 +70,7 @@ impl SystemHost {
         let result = self.recipients.set((replica.clone(), Arc::downgrade(self)));
         assert!(result.is_ok(), "a host runs one replica");
         // A link may have come up between the replica's start and now.
-        self.links.iter().for_each(|link| replica.handle_link_reset(link.get_slot()));
+        self.links.list_links().iter().for_each(|link| replica.handle_link_reset(link.get_slot()));
     }
 
     pub fn get_local_address(&self) -> SocketAddr {
@@ -88,7 +88,8 @@ impl SystemHost {
         else {
             return false;
         };
-        let replica_links = self.links.iter().filter_map(Link::get_link_status);
+        let replica_links =
+            self.links.list_links().into_iter().filter_map(|link| link.get_link_status());
         let links = replica_links.chain(self.server.list_signer_links()).collect();
         let reply = OperatorReplyFrame { sequence, result: Ok(OperatorReply::Links(links)) };
         self.server.send(from, encode(&reply), Priority::Log);
@@ -113,10 +114,16 @@ impl Host for SystemHost {
         self.credentials.set_logged_revocations(logged.clone());
     }
 
+    fn connect_replicas(&self, replicas: &ReplicaSet) {
+        self.links.set_replicas(replicas);
+    }
+
     fn send_frame(&self, to: Address, priority: Priority, frame: Bytes) {
-        match self.links.iter().find(|link| to == Address::Replica(link.get_slot())) {
-            Some(link) => link.send(frame, priority),
-            None => self.server.send(to, frame, priority),
+        match to {
+            Address::Replica(slot) => {
+                _ = self.links.find_link(slot).map(|link| link.send(frame, priority))
+            }
+            _ => self.server.send(to, frame, priority),
         }
     }
 }

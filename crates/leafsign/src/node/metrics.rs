@@ -58,9 +58,11 @@ pub fn render_metrics(metrics: &Metrics, host: &SystemHost, credentials: &Creden
     add_gauge("ready", "1 if this replica votes and serves", is_ready.into());
     add_gauge("sealed", "1 if the ledger is sealed", is_sealed.into());
     add_gauge("leader", "1 if this replica leads", (status.role == Role::Leader).into());
-    add_gauge("replicas", "Configured replicas", host.links.len() as u64 + 1);
+    let replica_count = status.membership.0.as_ref().map_or(0, |it| it.replicas.slots.len());
+    add_gauge("replicas", "Replicas of the cluster", replica_count as u64);
+    let links = host.links.list_links();
     add_gauge("voting_replicas", "Voters that it hears", status.voting_replicas.len() as u64);
-    let paths = host.links.iter().filter_map(|link| Some(link.get_status()?.path));
+    let paths = links.iter().filter_map(|link| Some(link.get_status()?.path));
     let fallback_count =
         paths.filter(|path| *path == leafsign_transport::Path::FallbackStream).count();
     add_gauge("udp_blocked_links", "Links to replicas without UDP replies", fallback_count as u64);
@@ -142,7 +144,7 @@ pub fn render_metrics(metrics: &Metrics, host: &SystemHost, credentials: &Creden
     let build = [("release", RELEASE.to_owned()), ("wire_version", WIRE_VERSION.to_string())];
     registry.register("build", "The node's release", Info::new(build));
     registry.register_collector(Box::new(leafsign_signer::StageCollector(metrics.stages.clone())));
-    registry.register_collector(Box::new(LinkCollector::new(&host.links)));
+    registry.register_collector(Box::new(LinkCollector::new(&links)));
     register_stores(&mut registry, &status.stores);
     let unretired_stores = Family::<[(&str, String); 2], Gauge>::default();
     for store in status.list_old_stores() {

@@ -3,13 +3,13 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
-use leafsign_ledger::reservations::StoreLayout;
+use leafsign_ledger::reservations::{MAX_STORE_COUNT, StoreLayout};
 use leafsign_store::StoreUrl;
 
 pub const STORES_FIELD: &str = "reservation_stores";
 pub const HEADS_FIELD: &str = "head_stores";
 
-/// Checks that `urls` names one store or three different ones.
+/// Checks that `urls` names 1 to [`MAX_STORE_COUNT`] different stores.
 pub fn parse_store_urls(urls: &[String]) -> anyhow::Result<Vec<StoreUrl>> {
     ensure!(
         !urls.is_empty(),
@@ -19,13 +19,17 @@ pub fn parse_store_urls(urls: &[String]) -> anyhow::Result<Vec<StoreUrl>> {
          upgrade a cluster without stores, stop all nodes first, run `leafsign migrate` for each \
          replica, and after the restart run `leafsign recover --nothing-lost` (see CHANGELOG.md)"
     );
-    ensure!([1, 3].contains(&urls.len()), "it has {} URLs; list 1 or 3", urls.len());
+    ensure!(
+        urls.len() <= MAX_STORE_COUNT,
+        "it has {} URLs; list 1 to {MAX_STORE_COUNT}",
+        urls.len()
+    );
     let mut stores: Vec<StoreUrl> = Vec::new();
     for url in urls {
         let store = StoreUrl::parse(url)?;
         ensure!(
             stores.iter().all(|other| !other.is_same_store(&store)),
-            "{store} appears twice; list three different stores, or one"
+            "{store} appears twice; list each store once"
         );
         stores.push(store);
     }
@@ -36,12 +40,11 @@ pub fn parse_store_urls(urls: &[String]) -> anyhow::Result<Vec<StoreUrl>> {
 pub fn check_head_stores(
     stores: &[StoreUrl],
     head_stores: &[usize],
-    replica_count: usize,
+    slots: leafsign_protocol::SlotSet,
 ) -> anyhow::Result<()> {
-    let (urls, replica_count) =
-        (Vec::from_iter(stores.iter().map(ToString::to_string)), replica_count as u8);
-    StoreLayout::check_stores(&urls, head_stores, replica_count).map_err(anyhow::Error::msg)?;
-    let head_urls = StoreLayout::new(&urls, head_stores, replica_count).head_urls;
+    let urls = Vec::from_iter(stores.iter().map(ToString::to_string));
+    StoreLayout::check_stores(&urls, head_stores, slots).map_err(anyhow::Error::msg)?;
+    let head_urls = StoreLayout::new(&urls, head_stores, slots).head_urls;
     let mut head_stores = stores.iter().filter(|store| head_urls.contains(&store.to_string()));
     Ok(head_stores.try_for_each(StoreUrl::can_hold_heads)?)
 }

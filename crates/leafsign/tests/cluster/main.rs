@@ -30,6 +30,7 @@ mod key_import;
 mod key_limits;
 mod links;
 mod login;
+mod members;
 mod networks;
 mod old_archives;
 mod operations;

@@ -91,8 +91,8 @@ fn names_the_field_and_the_fix_of_a_mistake_in_the_spec() {
         ("signers =", "signer =", "unknown field `signer`, expected one of"),
         (
             "ledgers = [\"10.3.0.1\"]",
-            "",
-            "`regions.ledgers`: the regions list 2 ledgers; list 3 or 5",
+            "ledgers = [\"a\", \"b\", \"c\", \"d\", \"e\", \"f\"]",
+            "`regions.ledgers`: the regions list 8 ledgers; list 1 to 7",
         ),
         (
             "\"10.2.0.11\"",
@@ -104,10 +104,14 @@ fn names_the_field_and_the_fix_of_a_mistake_in_the_spec() {
         ("[signer]", "[signer]\nthread = 2", "unknown field `thread`, expected one of"),
         ("[signer]", "[signer]\nport = 70000", "`port`"),
         ("[ledger]", "[ledger]\ntiming.max_pause_ms = \"1s\"", "`timing.max_pause_ms`"),
-        ("[ledger]", "[ledger]\nslot = 1", "`slot` follows from the spec; remove it"),
+        ("[ledger]", "[ledger]\nslot = 1", "two ledgers have `slot = 1`"),
         ("[ledger]", "[ledger]\nreservation_stores = []", "move it to the first line of the spec"),
-        ("\"postgres://leafsign@store.eu", "#", "`reservation_stores`: it has 2 URLs; list 1 or 3"),
-        ("leafsign@store.eu", "other@STORE.us-east", "appears twice; list three different stores"),
+        (
+            "reservation_stores = [",
+            "reservation_stores = [\"\", \"\", \"\", \"\", \"\",",
+            "`reservation_stores`: it has 8 URLs; list 1 to 7",
+        ),
+        ("leafsign@store.eu", "other@STORE.us-east", "appears twice; list each store once"),
         (
             "postgres://",
             "https://",
@@ -209,7 +213,7 @@ fn spec_without_stores_gets_the_upgrade_step() {
 fn names_the_field_and_the_fix_of_a_mistake_in_a_node_s_file() {
     let cluster = create_builder().create_files();
     for (role, original, mistake, expected) in [
-        ("ledger", "slot = 0", "slot = 3", "`slot`: it is 3; use 0 to 2"),
+        ("ledger", "slot = 0", "slot = 3", "`slot`: it is 3, but `ledgers` lists only ledger-0,"),
         ("ledger", "slot = 0", "slot = \"0\"", "line 2: field `slot`: invalid type"),
         ("ledger", "slot = 0", "", "missing field `slot`"),
         ("ledger", "\nlisten", "\nlisen", "unknown field `lisen`, expected one of"),
@@ -222,8 +226,8 @@ fn names_the_field_and_the_fix_of_a_mistake_in_a_node_s_file() {
         (
             "signer",
             "ledgers = [",
-            "ledgers = [\"a:1\", ",
-            "`ledgers`: it has 4 addresses; list 3 or 5",
+            "ledgers = [\"a:1\", \"b:1\", \"c:1\", \"d:1\", \"e:1\", ",
+            "`ledgers`: it has 8 addresses; list 1 to 7",
         ),
         ("signer", "\"../data/", "\"ca.pem/", "`data_dir`: cannot create"),
         ("signer", "[tls]", "threads = 0\n[tls]", "field `threads`"),

@@ -295,6 +295,7 @@ impl ReadyReplicaStub {
                     continue;
                 };
                 let reply = HeartbeatReply {
+                    replicas: Default::default(),
                     counter: heartbeat.counter,
                     readiness: Readiness::Ready,
                     ..HeartbeatReply::default()

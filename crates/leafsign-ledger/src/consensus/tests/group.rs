@@ -61,7 +61,6 @@ impl Group {
     /// Returns a group without a leader, whose first entry is committed.
     pub fn new(replica_count: u8, follower_commit: bool) -> Self {
         let config = Config {
-            replica_count,
             heartbeat_interval: Duration::from_millis(20),
             suspicion_timeout: Duration::from_millis(96),
             election_timeout: Duration::from_millis(320),

@@ -8,6 +8,7 @@ mod group;
 mod incarnation;
 mod log;
 mod mark_limit;
+mod members;
 
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 

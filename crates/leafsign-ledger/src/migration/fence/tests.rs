@@ -60,7 +60,8 @@ impl Harness {
 
     /// Runs a new process, which crashes after `max_request_count` requests.
     fn run(&mut self, vote: Option<Ballot>, max_request_count: usize) -> Option<FenceReport> {
-        let layout = StoreLayout::new(&["used".into()], &[], 1);
+        let layout =
+            StoreLayout::new(&["used".into()], &[], leafsign_protocol::SlotSet::from_count(1));
         let fence = StoreFence {
             origin: ORIGIN,
             placement: &StorePlacement { layout, ..StorePlacement::default() },

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use leafsign_protocol::{Slot, TreeId};
+use leafsign_protocol::{Slot, SlotSet, TreeId};
 
 use super::entry::EntryBuilder;
 use crate::state::Decision;
@@ -31,13 +31,13 @@ impl LostTrees {
         self.suspension_deadlines.get(&tree_id).is_some_and(|deadline| now < *deadline)
     }
 
-    /// Skips `tree_id` once each of the `replica_count` replicas has reported it for long enough.
+    /// Skips `tree_id` once each of `slots` has reported it for long enough.
     pub fn record_report(
         &mut self,
         entry: &mut EntryBuilder,
         tree_id @ TreeId { key_id, tree_index }: TreeId,
         slot: Slot,
-        replica_count: u8,
+        slots: SlotSet,
     ) {
         let now = entry.get_now().monotonic;
         self.report_times.retain(|_, (_, latest)| now < *latest + REPORT_TIMEOUT);
@@ -47,7 +47,7 @@ impl LostTrees {
             .filter(|((id, origin), _)| id.key_id == key_id && *origin == slot);
         let first = key_reports.map(|(_, (first, _))| *first).min().unwrap_or(now);
         self.report_times.insert((tree_id, slot), (first, now));
-        let times = (0..replica_count).map(|slot| self.report_times.get(&(tree_id, Slot(slot))));
+        let times = slots.iter().map(|slot| self.report_times.get(&(tree_id, slot)));
         let Some(times) = times.collect::<Option<Vec<_>>>() else { return };
         let reported_at = times.iter().map(|(_, latest)| *latest).fold(now, Duration::min);
         self.suspension_deadlines.retain(|_, deadline| now < *deadline);

@@ -24,6 +24,7 @@ mod operations;
 mod operations_tests;
 mod refusals;
 mod repeated_seeds;
+mod replica_commands;
 mod reserving;
 mod revocations;
 mod routing;
@@ -129,6 +130,7 @@ pub struct Leader {
     hash_supply: HashSupply,
     reserving: Reserving,
     store_commands: StoreCommands,
+    replica_commands: replica_commands::ReplicaCommands,
     sessions: SessionMonitor,
     key_sweep: KeySweep,
     checkpoints: CheckpointSchedule,
@@ -192,6 +194,7 @@ impl Leader {
             hash_supply: HashSupply::default(),
             reserving: Reserving::new(&state, context.config.policy.reserved_seconds),
             store_commands: StoreCommands::default(),
+            replica_commands: Default::default(),
             sessions: SessionMonitor::default(),
             key_sweep: KeySweep::default(),
             checkpoints: CheckpointSchedule::new(now.monotonic),

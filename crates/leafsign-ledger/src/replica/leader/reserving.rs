@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use leafsign_protocol::TeamId;
+use leafsign_protocol::{SlotSet, TeamId};
 
 use super::Context;
 use super::certification::Certification;
@@ -27,6 +27,8 @@ pub(super) struct Reserving {
     /// The latest write. It goes on for the slower stores after its acceptance.
     write: Option<Write>,
     is_write_due: bool,
+    /// The replicas in the latest accepted write.
+    recorded_slots: Option<SlotSet>,
     /// The stores' next sequence at this leader's first write.
     first_sequence: Option<u64>,
     /// The keys and the ceilings of the latest write.
@@ -73,6 +75,7 @@ impl Reserving {
             reserved_seconds,
             write: None,
             is_write_due: true,
+            recorded_slots: None,
             first_sequence: None,
             record,
             sector_placement: SectorPlacement::default(),
@@ -113,6 +116,10 @@ impl Reserving {
         self.requested_counts.insert(key_index, leaf_count);
     }
 
+    pub fn get_recorded_slots(&self) -> Option<SlotSet> {
+        self.recorded_slots
+    }
+
     /// Returns whether every store holds the latest write.
     pub fn is_complete(&self) -> bool {
         self.write.as_ref().is_some_and(|write| write.record_write.is_complete())
@@ -149,12 +156,15 @@ impl Reserving {
         if self.is_write_due(entry.get_state(), summary) {
             self.start_write(entry.get_state(), refill_rule, context);
         }
-        let Some(Write { record_write, effects, .. }) = &mut self.write else { return false };
+        let Some(Write { record_write, effects, placement }) = &mut self.write else {
+            return false;
+        };
         let objects = context.stores.get_objects();
         record_write.advance_write(now, objects);
         let Some(effects) = effects.take_if(|_| record_write.is_accepted()) else {
             return false;
         };
+        self.recorded_slots = placement.as_ref().map(|placement| placement.layout.get_slots());
         Self::accept_write(entry, certification, context, effects);
         true
     }
@@ -258,6 +268,7 @@ impl Reserving {
                 .map(|it| it.layout.record_urls.clone())
                 .unwrap_or_default(),
             head_urls: placement.map(|it| it.layout.head_urls.clone()).unwrap_or_default(),
+            replicas_epoch: summary.find_replicas().map(|it| it.epoch).unwrap_or_default(),
             format: RecordFormat::from_cluster_version(summary.header.cluster_version),
             lost_mark: state.recovery.lost_mark,
             ..self.record.clone()

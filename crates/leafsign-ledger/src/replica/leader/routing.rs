@@ -8,7 +8,7 @@ use leafsign_flow::StageMetrics;
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::operator::AdminTokenChange;
 use leafsign_protocol::signer::{SignerCommand, TreeJob, TreeJobId};
-use leafsign_protocol::{SessionId, Slot, TreeId};
+use leafsign_protocol::{SessionId, Slot, SlotSet, TreeId};
 
 use super::store_commands::REMOVED_STORES_LOST;
 use super::uploads::Subject;
@@ -30,12 +30,14 @@ pub struct ClusterView {
     pub common_version: Option<u32>,
     /// The slots that vote with a head in the store where it belongs.
     pub settled_slots: Vec<Slot>,
+    pub ready_slots: SlotSet,
 }
 
 impl Leader {
     pub fn run_maintenance(&mut self, context: &Context<'_>, cluster: &ClusterView) {
         let Context { config, summary, .. } = context;
         self.set_ledger_full(cluster.is_ledger_full);
+        self.replica_commands.set_ready_slots(cluster.ready_slots);
         if self.is_sealing() {
             return;
         }
@@ -77,6 +79,13 @@ impl Leader {
         }
         self.store_commands.advance_command(entry, &mut self.reserving, context);
         store_commands::record_changed_urls(entry, context);
+        if summary.placement == entry.get_state().stores.placement {
+            self.replica_commands.advance_change(
+                entry,
+                context,
+                self.reserving.get_recorded_slots(),
+            );
+        }
     }
 
     pub fn record_session_contact(&mut self, session_id: SessionId) {
@@ -204,8 +213,8 @@ impl Leader {
                 entry.answer(origin, Answer::Operator(Ok(())));
             }
             Request::ReportLostTree(tree_id) => {
-                let replica_count = context.config.replica_count;
-                self.lost_trees.record_report(entry, tree_id, origin.slot, replica_count);
+                let slots = context.raft.get_log().get_members().get_slots();
+                self.lost_trees.record_report(entry, tree_id, origin.slot, slots);
                 entry.answer(origin, Answer::Operator(Ok(())));
             }
             Request::AnchorPrefix(anchoring) => {
@@ -221,6 +230,9 @@ impl Leader {
             }
             Request::AcceptLostRecords { ranges, .. } => {
                 super::lost_records::decide_acceptance(entry, context.summary, origin, ranges)
+            }
+            Request::ChangeReplicas { change, .. } => {
+                self.replica_commands.request_change(entry, origin, change)
             }
             Request::RecordBackup { index, wall_time_ms } => {
                 entry.decide(Decision::RecordBackup { index, wall_time_ms });

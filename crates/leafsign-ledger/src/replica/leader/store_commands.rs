@@ -9,6 +9,7 @@ use leafsign_protocol::{Slot, is_mutant};
 use super::Context;
 use super::entry::EntryBuilder;
 use super::move_destination::prepare_destination;
+use super::replica_commands::find_move_conflict;
 use super::reserving::Reserving;
 use crate::migration::former_stores::{FenceContext, FormerStores};
 use crate::reservations::{
@@ -80,6 +81,9 @@ impl StoreCommands {
     ) {
         let state = entry.get_state();
         let placement = state.stores.placement.clone().expect("an epoch has placed the stores");
+        if let Some(cause) = find_move_conflict(state, context, &destination) {
+            return refuse_command(entry, origin, &cause);
+        }
         if placement.get_final_layout().is_equivalent(&destination) {
             return answer_command(entry, origin, Ok(()));
         }
@@ -130,7 +134,7 @@ impl StoreCommands {
             CommandKind::Refill => reserving.is_complete().then_some(Ok(())),
             CommandKind::Move { destination, records } => {
                 let result = prepare_destination(entry, context, records, command.read_sequence);
-                result.map(|result| result.map(|()| start_move(entry, destination)))
+                result.map(|result| result.and_then(|()| start_move(entry, context, destination)))
             }
         };
         match result {
@@ -211,7 +215,7 @@ pub fn record_moved_heads(
         return;
     };
     let moved_slot = placement.list_unmoved_slots().find(|slot| settled_slots.contains(slot));
-    if settled_slots.len() == destination.head_urls.len() {
+    if settled_slots.len() == destination.get_slots().len() {
         entry.place_stores(StorePlacement { layout: destination, pending_move: None, ..placement });
     } else if let Some(index) = moved_slot.map(|slot| usize::from(slot.0)) {
         placement.layout.head_urls[index].clone_from(&destination.head_urls[index]);
@@ -257,13 +261,20 @@ fn update_state(entry: &mut EntryBuilder, update: impl FnOnce(&mut StoreCommandS
     }
 }
 
-fn start_move(entry: &mut EntryBuilder, destination: &StoreLayout) {
+fn start_move(
+    entry: &mut EntryBuilder,
+    context: &Context<'_>,
+    destination: &StoreLayout,
+) -> Result<(), String> {
+    find_move_conflict(entry.get_state(), context, destination).map_or(Ok(()), Err)?;
     let placement = entry.get_state().stores.placement.as_deref().cloned().unwrap_or_default();
     if is_mutant!(SkipsRetirement) {
-        return start_filling(entry, placement, destination.clone());
+        start_filling(entry, placement, destination.clone());
+        return Ok(());
     }
     let pending_move = StoreMove { destination: destination.clone(), step: MoveStep::Retiring };
     entry.place_stores(StorePlacement { pending_move: Some(pending_move), ..placement });
+    Ok(())
 }
 
 fn start_filling(

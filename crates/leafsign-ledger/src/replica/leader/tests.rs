@@ -43,6 +43,7 @@ impl Harness {
     fn from_fixture(applied: Fixture, policy: Policy) -> Self {
         let state = &applied.state;
         let summary = AppliedSummary {
+            replica_changes: Default::default(),
             placeholder_ranges: Vec::new(),
             accepted_losses: Default::default(),
             unknown_ranges: Vec::new(),

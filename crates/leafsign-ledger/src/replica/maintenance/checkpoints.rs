@@ -21,7 +21,6 @@ type Digests = BTreeMap<Slot, [u8; 32]>;
 #[derive(Clone, Debug)]
 pub struct Checkpoints {
     slot: Slot,
-    replica_count: u8,
     own_digest: Option<StateDigest>,
     digests: BTreeMap<Mark, Digests>,
     /// Oldest first.
@@ -41,10 +40,9 @@ pub enum CheckpointEvent {
 
 impl Checkpoints {
     /// The checkpoint file covers the first `saved_count` entries, and `archive_len` bytes of the archive.
-    pub fn new(slot: Slot, replica_count: u8, saved_count: u64, archive_len: u64) -> Self {
+    pub fn new(slot: Slot, saved_count: u64, archive_len: u64) -> Self {
         Self {
             slot,
-            replica_count,
             own_digest: None,
             digests: BTreeMap::new(),
             unconfirmed: VecDeque::new(),
@@ -94,13 +92,13 @@ impl Checkpoints {
     }
 
     /// Updates [`Self::is_diverged`]. Each checkpoint is confirmed at most once.
-    pub fn compare_digests(&mut self) -> Option<CheckpointEvent> {
+    pub fn compare_digests(&mut self, voter_count: usize) -> Option<CheckpointEvent> {
         let mut confirmed_mark = None;
         for (mark, digests) in &self.digests {
             let Some(own) = digests.get(&self.slot) else { continue };
             let has_majority = |digest| {
                 let count = digests.values().filter(|other| *other == digest).count();
-                is_majority(count, self.replica_count)
+                is_majority(count, voter_count)
             };
             let mut others = digests.values().filter(|other| *other != own).peekable();
             if has_majority(own) || is_mutant!(IgnoresDigests) {
@@ -138,16 +136,16 @@ mod tests {
         StateDigest { mark: create_checkpoint(index, &[]).mark, digest: [value; 32] }
     }
 
-    fn encode_checkpoints(replica_count: u8, indexes: &[u64]) -> Checkpoints {
-        let mut checkpoints = Checkpoints::new(Slot(0), replica_count, 0, 0);
+    fn encode_checkpoints(indexes: &[u64]) -> Checkpoints {
+        let mut checkpoints = Checkpoints::new(Slot(0), 0, 0);
         for &index in indexes {
             checkpoints.record_encoded(create_checkpoint(index, &[]), create_digest(index, 1));
         }
         checkpoints
     }
 
-    fn take_confirmed_index(checkpoints: &mut Checkpoints) -> Option<u64> {
-        match checkpoints.compare_digests()? {
+    fn take_confirmed_index(checkpoints: &mut Checkpoints, voter_count: u8) -> Option<u64> {
+        match checkpoints.compare_digests(voter_count.into())? {
             CheckpointEvent::Confirmed(checkpoint) => Some(checkpoint.mark.position.index),
             event => panic!("unexpected {event:?}"),
         }
@@ -155,49 +153,49 @@ mod tests {
 
     #[test]
     fn confirms_a_checkpoint_once_and_only_with_a_majority() {
-        for replica_count in [1, 3, 5] {
-            let mut checkpoints = encode_checkpoints(replica_count, &[10]);
+        for replica_count in 1..=7 {
+            let mut checkpoints = encode_checkpoints(&[10]);
             for slot in 1..=replica_count / 2 {
-                assert_eq!(take_confirmed_index(&mut checkpoints), None);
+                assert_eq!(take_confirmed_index(&mut checkpoints, replica_count), None);
                 checkpoints.record_peer_digest(Slot(slot), create_digest(10, 1));
             }
-            assert_eq!(take_confirmed_index(&mut checkpoints), Some(10));
-            assert_eq!(take_confirmed_index(&mut checkpoints), None);
+            assert_eq!(take_confirmed_index(&mut checkpoints, replica_count), Some(10));
+            assert_eq!(take_confirmed_index(&mut checkpoints, replica_count), None);
         }
     }
 
     #[test]
     fn drops_the_checkpoints_before_a_confirmed_one() {
-        let mut checkpoints = encode_checkpoints(3, &[10, 20, 30]);
+        let mut checkpoints = encode_checkpoints(&[10, 20, 30]);
         checkpoints.record_peer_digest(Slot(1), create_digest(20, 1));
-        assert_eq!(take_confirmed_index(&mut checkpoints), Some(20));
+        assert_eq!(take_confirmed_index(&mut checkpoints, 3), Some(20));
         checkpoints.record_peer_digest(Slot(2), create_digest(10, 1));
-        assert_eq!(take_confirmed_index(&mut checkpoints), None);
+        assert_eq!(take_confirmed_index(&mut checkpoints, 3), None);
         checkpoints.record_peer_digest(Slot(2), create_digest(30, 1));
-        assert_eq!(take_confirmed_index(&mut checkpoints), Some(30));
+        assert_eq!(take_confirmed_index(&mut checkpoints, 3), Some(30));
     }
 
     #[test]
     fn waits_for_a_third_digest_after_a_mismatch() {
-        let mut checkpoints = encode_checkpoints(3, &[10]);
+        let mut checkpoints = encode_checkpoints(&[10]);
         checkpoints.record_peer_digest(Slot(1), create_digest(10, 2));
-        assert_eq!(take_confirmed_index(&mut checkpoints), None);
+        assert_eq!(take_confirmed_index(&mut checkpoints, 3), None);
         assert!(checkpoints.is_diverged());
 
         let mut outvoted = checkpoints.clone();
         outvoted.record_peer_digest(Slot(2), create_digest(10, 2));
-        assert!(matches!(outvoted.compare_digests(), Some(CheckpointEvent::Outvoted(_))));
+        assert!(matches!(outvoted.compare_digests(3), Some(CheckpointEvent::Outvoted(_))));
 
         checkpoints.record_peer_digest(Slot(2), create_digest(10, 1));
-        assert_eq!(take_confirmed_index(&mut checkpoints), Some(10));
+        assert_eq!(take_confirmed_index(&mut checkpoints, 3), Some(10));
         assert!(!checkpoints.is_diverged());
     }
 
     #[test]
     fn ignores_the_logged_digest_of_an_earlier_process() {
-        let mut checkpoints = encode_checkpoints(3, &[10]);
+        let mut checkpoints = encode_checkpoints(&[10]);
         checkpoints.record_peer_digest(Slot(0), create_digest(10, 2));
         checkpoints.record_peer_digest(Slot(1), create_digest(10, 1));
-        assert_eq!(take_confirmed_index(&mut checkpoints), Some(10));
+        assert_eq!(take_confirmed_index(&mut checkpoints, 3), Some(10));
     }
 }

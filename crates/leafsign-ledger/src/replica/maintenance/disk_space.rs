@@ -61,9 +61,9 @@ impl DiskMonitor {
 
 /// Returns whether the ledger would lose its majority if the full replicas stopped. `disks` has
 /// [`DiskMonitor::is_full`] of each replica that answers.
-pub fn is_ledger_full(mut disks: impl Iterator<Item = bool> + Clone, replica_count: u8) -> bool {
+pub fn is_ledger_full(mut disks: impl Iterator<Item = bool> + Clone, voter_count: usize) -> bool {
     let remaining_count = disks.clone().filter(|is_full| !is_full).count();
-    disks.any(|is_full| is_full) && !is_majority(remaining_count, replica_count)
+    disks.any(|is_full| is_full) && !is_majority(remaining_count, voter_count)
 }
 
 #[cfg(test)]

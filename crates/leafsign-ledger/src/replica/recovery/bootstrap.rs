@@ -33,7 +33,7 @@ fn check_cluster_is_empty(
     {
         Some(origin) => Err(RecoveryError::StoreHasRecord(origin)),
         None if stores.records.len() + stores.empty_count < stores.store_count
-            || stores.heads.len() < nodes.replica_count.into() =>
+            || stores.heads.len() < nodes.slots.len() =>
         {
             Err(RecoveryError::NeedsAllStores)
         }

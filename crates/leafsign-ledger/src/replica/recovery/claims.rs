@@ -22,8 +22,7 @@ use crate::reservations::{
 pub struct ClaimedStores {
     urls: Vec<String>,
     records: RecordSet,
-    /// By slot.
-    heads: Vec<ObjectAddress>,
+    heads: BTreeMap<Slot, ObjectAddress>,
     /// By store ID, what the latest claim of its record replaces.
     replaced: BTreeMap<u64, Content>,
     /// Whether a slot is unavailable while the previous store of its head fails.
@@ -78,11 +77,11 @@ fn create_unclaimed_id(slot: Slot, entropy: u64) -> ReplicaId {
 
 impl ClaimedStores {
     pub fn new(layout: &StoreLayout) -> Self {
-        let slots = (0..layout.head_urls.len() as u8).map(Slot);
+        let slots = layout.get_slots().iter();
         Self {
             urls: layout.record_urls.clone(),
             records: RecordSet::new(&layout.record_urls),
-            heads: slots.map(|slot| layout.get_head_address(slot)).collect(),
+            heads: slots.map(|slot| (slot, layout.get_head_address(slot))).collect(),
             replaced: BTreeMap::new(),
             needs_previous_stores: false,
         }
@@ -184,7 +183,8 @@ impl ClaimedStores {
 
     /// Like [`SlotHeads::find_head`], but also `None` while a store of that head fails.
     pub fn find_claimable_head(&self, objects: &Objects, slot: Slot) -> Option<Option<Head>> {
-        let heads = self.locate_heads(objects, None, 0).swap_remove(slot.0.into());
+        let index = self.heads.keys().position(|other| *other == slot)?;
+        let heads = self.locate_heads(objects, None, 0).swap_remove(index);
         heads.find_head().filter(|_| !is_failing(objects, &heads))
     }
 
@@ -199,7 +199,7 @@ impl ClaimedStores {
         let (origin, mut states) = (claim.record.origin, Vec::new());
         let is_bootstrap = origin == claim.get_epoch();
         let slot_heads = self.locate_heads(objects, Some(origin).filter(|_| !is_bootstrap), 0);
-        for ((slot, heads), address) in (0..).map(Slot).zip(slot_heads).zip(&self.heads) {
+        for ((&slot, address), heads) in self.heads.iter().zip(slot_heads) {
             let new_id = create_id(slot, claim.entropy);
             let result = heads.advance_claim(now, objects, origin, claim.vote, new_id, entropy);
             if let Err(epoch) = result {
@@ -260,6 +260,7 @@ impl ClaimedStores {
                     ..value.clone()
                 };
                 record.lost_mark = record.lost_mark.max(stored.find_lost_mark(value.lost_epoch));
+                record.keep_later_replicas(&stored);
                 record.merge_keys(stored.keys);
                 objects.write_record(now, address, record);
                 self.replaced.insert(store_id, content);
@@ -276,14 +277,14 @@ impl ClaimedStores {
     /// Returns the ID of each slot's claimed head. An unclaimed slot gets one that no head has, so
     /// that a quorum stays a majority of all slots.
     pub fn list_voters(&self, objects: &Objects, claim: &Claim) -> Vec<ReplicaId> {
-        let find_id = |(slot, address): (Slot, _)| match objects
+        let find_id = |(&slot, address): (&Slot, _)| match objects
             .find_object(address)
             .and_then(|object| object.get_content())
         {
             Some(Content::Head(head)) if head.vote == claim.vote => head.id,
             _ => create_unclaimed_id(slot, claim.entropy),
         };
-        (0..).map(Slot).zip(&self.heads).map(find_id).collect()
+        self.heads.iter().map(find_id).collect()
     }
 
     pub fn list_errors(&self, objects: &Objects) -> BTreeMap<String, String> {
@@ -346,25 +347,31 @@ impl ClaimedStores {
         let contents = contents.iter().map(|(id, content)| (*id, content));
         let records = StoresReport::new(&self.records, origin, contents).records;
         let list_starts = |head_urls: &[String]| {
-            let create_address = |(url, configured): (&String, &ObjectAddress)| ObjectAddress {
-                name: configured.name,
-                url: resolve_url(url, &self.urls).into(),
+            let create_address = |(slot, configured): (&Slot, &ObjectAddress)| {
+                let url = head_urls.get(usize::from(slot.0)).filter(|url| !url.is_empty())?;
+                Some((
+                    *slot,
+                    ObjectAddress {
+                        name: configured.name,
+                        url: resolve_url(url, &self.urls).into(),
+                    },
+                ))
             };
-            Vec::from_iter(head_urls.iter().zip(&self.heads).map(create_address))
+            BTreeMap::from_iter(self.heads.iter().filter_map(create_address))
         };
         // A move ends with every head in the set, so the record with fewer outside it is the later.
-        let count_inside = |starts: &[ObjectAddress]| {
-            starts.iter().filter(|start| self.urls.iter().any(|url| **url == *start.url)).count()
+        let count_inside = |starts: &BTreeMap<Slot, ObjectAddress>| {
+            starts.values().filter(|start| self.urls.iter().any(|url| **url == *start.url)).count()
         };
         let starts = records.iter().map(|record| (record.owner, list_starts(&record.head_urls)));
         let latest = starts.max_by_key(|(owner, starts)| (*owner, count_inside(starts)));
         let starts = latest.map(|(_, starts)| starts).unwrap_or_default();
         let search = HeadSearch { origin, min_sequence, configured_urls: &self.urls };
-        let locate_head = |(index, configured)| {
-            let start = starts.get::<usize>(index).unwrap_or(configured);
+        let locate_head = |(slot, configured): (&Slot, _)| {
+            let start = starts.get(slot).unwrap_or(configured);
             SlotHeads::new(objects, search, start, configured, self.needs_previous_stores)
         };
-        self.heads.iter().enumerate().map(locate_head).collect()
+        self.heads.iter().map(locate_head).collect()
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_protocol::operator::{OperatorError, OperatorReply};
-use leafsign_protocol::{Ballot, Epoch, LogPosition, Mark, ReplicaId, Slot, is_mutant};
+use leafsign_protocol::{Ballot, Epoch, LogPosition, Mark, ReplicaId, ReplicaSet, Slot, is_mutant};
 
 use super::claims::{Claim, ClaimProgress, ClaimedStores};
 use super::diagnosis::find_loss;
@@ -22,7 +22,7 @@ use crate::migration::fence::FenceReport;
 use crate::replica::io::Now;
 use crate::replica::marks::Marks;
 use crate::replica::seal_cause::{Loss, SealCause};
-use crate::reservations::{Head, ObjectAddress, Objects, StorePlacement};
+use crate::reservations::{Head, ObjectAddress, Objects, Record, StorePlacement};
 use crate::state::{Decision, LedgerState};
 use crate::timing::{
     HEAD_IDLE_TIMEOUT, HEAD_READ_INTERVAL, NODE_TIMEOUT, OPERATOR_TIMEOUT, STEP_TIMEOUT,
@@ -34,6 +34,7 @@ use crate::{ReplicaConfig, ReplicaError};
 #[derive(Clone, Debug)]
 pub struct ColdStart {
     lost_since: Duration,
+    /// With the replicas of the latest attempt, or else those that were known when the group was lost.
     config: Arc<ReplicaConfig>,
     stores: ClaimedStores,
     stored_mark: Option<StoredMark>,
@@ -98,6 +99,8 @@ struct Attempt {
     started_at: Now,
     /// The highest epoch that the stores had shown before the request, if they had been read.
     known_epoch: Option<Epoch>,
+    /// The epoch whose history has logged the replicas of the attempt.
+    replicas_epoch: Epoch,
     kept: Option<Arc<KeptHistory>>,
     /// For data below cluster version 4, what the named stores held once they were fenced.
     fenced: Option<FenceReport>,
@@ -135,11 +138,11 @@ impl From<RecoveryError> for AttemptError {
 }
 
 impl ColdStart {
-    pub fn new(now: Duration, config: &ReplicaConfig) -> Self {
+    pub fn new(now: Duration, config: ReplicaConfig) -> Self {
         let stores = ClaimedStores::new(&config.get_store_layout());
         Self {
             lost_since: now,
-            config: Arc::new(config.clone()),
+            config: Arc::new(config),
             stores,
             stored_mark: None,
             stores_report: StoresReport::default(),
@@ -178,6 +181,11 @@ impl ColdStart {
         }
     }
 
+    /// Returns the valid records in the configured stores.
+    pub fn list_records(&self) -> &[Arc<Record>] {
+        &self.stores_report.records
+    }
+
     /// Returns whether most of the configured stores have no record.
     pub fn has_empty_stores(&self) -> bool {
         self.stores_report.is_majority(self.stores_report.empty_count)
@@ -202,23 +210,27 @@ impl ColdStart {
         let stores = &self.stores_report;
         let mut losses = stores.list_heads().filter_map(|head| find_loss(log, head));
         let is_proven = self.has_later_stores(origin, placement)
-            && is_majority(losses.clone().count(), self.config.replica_count);
+            && is_majority(losses.clone().count(), self.config.slots.len());
         losses.next().filter(|_| is_proven)
     }
 
-    /// Starts an attempt, which then needs [`Self::set_snapshot`].
+    /// Starts an attempt, which then needs [`Self::set_snapshot`]. `config` has the replicas of the new
+    /// epoch, as the history of `replicas_epoch` has logged them.
     pub fn start_attempt(
         &mut self,
         started_at: Now,
         objects: &Objects,
         caller: Caller,
         recovery: Recovery,
+        (config, replicas_epoch): (ReplicaConfig, Epoch),
     ) -> Result<(), OperatorError> {
         // An operator who runs a restore again has given up the prepared one.
         if self.attempt.as_ref().is_some_and(|attempt| !matches!(attempt.step, Step::Prepared(_))) {
             return Err(OperatorError::Unavailable("another cold start is in progress".into()));
         }
         let now = started_at.monotonic;
+        (self.stores, self.config) =
+            (ClaimedStores::new(&config.get_store_layout()), config.into());
         self.stores.needs_previous_stores = recovery.needs_previous_stores();
         let (step, deadline) = (Step::Reading(objects.get_next_sequence()), now + STEP_TIMEOUT);
         let known_epoch =
@@ -228,6 +240,7 @@ impl ColdStart {
             caller,
             started_at,
             known_epoch,
+            replicas_epoch,
             kept: None,
             fenced: None,
             step,
@@ -251,7 +264,9 @@ impl ColdStart {
 
     pub fn advance_attempt(&mut self, mut context: ColdStartContext<'_>) -> Option<ColdStartEvent> {
         let mut attempt = self.attempt.take()?;
-        let (caller, slot) = (attempt.caller, self.config.slot);
+        let (caller, slot, slots) = (attempt.caller, self.config.slot, self.config.slots);
+        context.nodes.slots = slots;
+        context.nodes.participants.retain(|report| slots.contains(report.id.slot));
         let error = match self.advance_step(&mut attempt, &mut context) {
             Ok(Some(event)) => {
                 self.attempt =
@@ -383,6 +398,7 @@ impl ColdStart {
             return Err(AttemptError::Pending);
         }
         let mut stores = self.stores.create_report(context.objects, origin, sequence, claim);
+        let replicas_epoch = self.check_replicas(attempt, &context.nodes, &stores)?;
         let heads = Vec::from_iter(stores.list_heads().copied());
         let kept = self.replay_kept_entries(attempt, context, &heads)?;
         stores.loss = find_stored_loss(&stores, &kept.state, context.log);
@@ -401,8 +417,37 @@ impl ColdStart {
             Claim::get_epoch,
         );
         let input = PlanInput { report: &report, kept: &kept, epoch, config: &self.config };
-        let plan = plan_recovery(input, recovery)?;
+        let mut plan = plan_recovery(input, recovery)?;
+        if plan.record.format == crate::reservations::RecordFormat::V3 {
+            plan.record.replicas_epoch = replicas_epoch.unwrap_or(epoch);
+        }
         Ok((report, plan))
+    }
+
+    /// Checks that the attempt has the latest replicas in the records, and that most of them answer (C3).
+    /// Returns the epoch that has logged them, unless the attempt replaces the records' replicas.
+    fn check_replicas(
+        &self,
+        attempt: &Attempt,
+        nodes: &NodeReport,
+        stores: &StoresReport,
+    ) -> Result<Option<Epoch>, AttemptError> {
+        let ReplicaConfig { slot, slots, .. } = *self.config;
+        let recorded = stores.records.iter().filter_map(|record| record.find_replicas());
+        let candidates = recorded.chain([ReplicaSet::new(attempt.replicas_epoch, slots)]);
+        let latest = candidates.max_by_key(ReplicaSet::get_rank);
+        let latest = latest.filter(|_| attempt.recovery.needs_previous_stores());
+        if let Some(latest) = latest.as_ref().filter(|latest| latest.slots != slots) {
+            let cause = format!("the records show that the replicas are {}.", latest.slots);
+            return Err(AttemptError::Unavailable(cause));
+        }
+        if !slots.contains(slot) {
+            return Err(RecoveryError::FormerReplica { slot, slots }.into());
+        }
+        if !is_majority(nodes.participants.len(), slots.len()) {
+            return Err(AttemptError::Unavailable(format!("a majority of {slots} must answer.")));
+        }
+        Ok(latest.map(|latest| latest.epoch))
     }
 
     fn create_fencing(
@@ -487,11 +532,11 @@ impl ColdStart {
         let Plan { record, creates_records, needs_all_stores, .. } = plan;
         let claim =
             Claim { vote, record, inherited_record, creates_records, needs_all_stores, entropy };
-        let NodeReport { participants, replica_count, .. } = &context.nodes;
+        let NodeReport { participants, slots, .. } = &context.nodes;
         let voting = participants
             .iter()
             .filter(|it| self.stores.find_claimable_head(context.objects, it.id.slot).is_some());
-        let has_majority = is_majority(voting.count(), *replica_count);
+        let has_majority = is_majority(voting.count(), slots.len());
         if !claim.has_head(claim.vote.leader) && (needs_all_stores || !has_majority) {
             return Err(create_own_head_error(slot));
         }

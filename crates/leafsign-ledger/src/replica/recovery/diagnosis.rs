@@ -127,6 +127,7 @@ impl GroupView<'_> {
         let Some(status) = self.statuses.iter().find(|status| status.disk.id.slot == id.slot)
         else {
             return match self.delayed_slots.contains(&id.slot) {
+                _ if self.nodes.slots.is_removed(id.slot) => VoteOutcome::Refused,
                 true => VoteOutcome::Delayed,
                 false => VoteOutcome::Absent,
             };
@@ -188,7 +189,7 @@ impl GroupView<'_> {
         });
         if let Some(loss) = loss {
             self.describe_loss(loss)
-        } else if !is_majority(eligible_count, self.nodes.replica_count) {
+        } else if !is_majority(eligible_count, self.nodes.slots.len()) {
             self.describe_disk_count(eligible_count)
         } else if self.needs_migration {
             SealCause::UpgradePending
@@ -208,7 +209,7 @@ impl GroupView<'_> {
         let is_superseded =
             self.nodes.highest_commit.is_some_and(|it| it.term.epoch.get_generation() > generation);
         let are_stores_behind = (self.heads == HeadsAssessment::Behind && !is_superseded)
-            || is_majority(missing_heads.count(), self.nodes.replica_count);
+            || is_majority(missing_heads.count(), self.nodes.slots.len());
         match self.has_heads && are_stores_behind {
             true => SealCause::StoresRolledBack,
             false => SealCause::RolledBack(loss),
@@ -216,7 +217,7 @@ impl GroupView<'_> {
     }
 
     fn describe_disk_count(&self, eligible_count: usize) -> SealCause {
-        let replica_count = self.nodes.replica_count;
+        let replica_count = self.nodes.slots.len() as u8;
         SealCause::TooFewDisks { eligible_count: eligible_count as u8, replica_count }
     }
 

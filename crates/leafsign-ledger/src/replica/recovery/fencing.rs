@@ -48,7 +48,8 @@ impl Fencing {
         };
         let logged = state.stores.placement.iter();
         for layout in logged.flat_map(|it| [&it.layout, it.get_final_layout()]) {
-            urls.former_urls.extend(layout.record_urls.iter().chain(&layout.head_urls).cloned());
+            urls.former_urls
+                .extend(layout.record_urls.iter().chain(layout.list_head_urls()).cloned());
         }
         let placement = StorePlacement {
             layout: config.get_store_layout(),

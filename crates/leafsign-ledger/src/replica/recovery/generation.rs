@@ -42,7 +42,7 @@ pub fn verify_new_generation(
         });
     }
     let usable_count = stores.records.len() + stores.moved_records.len() + stores.empty_count;
-    if !stores.is_majority(usable_count) || !is_majority(stores.heads.len(), nodes.replica_count) {
+    if !stores.is_majority(usable_count) || !is_majority(stores.heads.len(), nodes.slots.len()) {
         return Err(SealCause::StoresUnavailable.into());
     }
     Ok(LeafLimits::from_new_generation(input))

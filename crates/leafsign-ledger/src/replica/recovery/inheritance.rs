@@ -31,6 +31,7 @@ impl<'a, F: Fn(&ObjectAddress) -> Option<&'a Content>> Inheritance<'a, F> {
         let urls = records.iter().flat_map(|it| {
             it.successor_urls.iter().flatten().chain(&it.retired_urls).chain(&it.head_urls)
         });
+        let urls = urls.filter(|url| !url.is_empty());
         let urls = urls.chain(records.first().map_or(&[][..], |_| self.configured_urls));
         let urls = BTreeMap::from_iter(urls.map(|url| (compute_store_id(url), url)));
         let create_address = |url: &String| ObjectAddress {

@@ -111,7 +111,7 @@ fn check_log(input: PlanInput<'_>) -> Result<(), RecoveryError> {
         };
     }
     // Without heads, only the disks hold the commits.
-    let (eligible_count, replica_count) = (nodes.count_eligible_disks(), nodes.replica_count);
+    let (eligible_count, replica_count) = (nodes.count_eligible_disks(), nodes.slots.len() as u8);
     if !is_majority(eligible_count, replica_count) {
         let eligible_count = eligible_count as u8;
         return Err(SealCause::TooFewDisks { eligible_count, replica_count }.into());

@@ -38,6 +38,11 @@ pub enum Recovery {
 pub enum RecoveryError {
     #[error(transparent)]
     Sealed(#[from] SealCause),
+    #[error(
+        "{slot} has the highest log, but the cluster's replicas are {slots}. Stop it, and start one of those \
+         with its data"
+    )]
+    FormerReplica { slot: Slot, slots: leafsign_protocol::SlotSet },
     #[error("{0} already holds data; bootstrap needs empty replicas")]
     ReplicaHasData(Slot),
     #[error(
@@ -179,6 +184,10 @@ pub struct Plan {
 impl Recovery {
     pub fn is_restore(&self) -> bool {
         matches!(self, Self::Restore { .. })
+    }
+
+    pub fn starts_generation(&self) -> bool {
+        matches!(self, Self::Restore { request, .. } if request.stores == StoresAssertion::Lost)
     }
 
     /// Returns whether it goes ahead although another copy of the ledger writes to the stores.

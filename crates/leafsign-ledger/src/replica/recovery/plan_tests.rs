@@ -36,7 +36,7 @@ pub fn create_node_report(wall_time_ms: u64) -> NodeReport {
         observed: ObservedMarks::default(),
     };
     NodeReport {
-        replica_count: 3,
+        slots: leafsign_protocol::SlotSet::from_count(3),
         timing: Timing::default(),
         slot: Slot(0),
         wall_time_ms,

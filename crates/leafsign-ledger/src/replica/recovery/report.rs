@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use leafsign_protocol::{Epoch, LogPosition, Mark, Slot};
+use leafsign_protocol::{Epoch, LogPosition, Mark, Slot, SlotSet};
 
 use crate::Timing;
 use crate::consensus::{Members, is_majority};
@@ -22,7 +22,8 @@ pub struct ClusterReport {
 
 #[derive(Clone, Debug)]
 pub struct NodeReport {
-    pub replica_count: u8,
+    /// The cluster's replicas. In a cold start, those of the new epoch.
+    pub slots: SlotSet,
     pub timing: Timing,
     pub slot: Slot,
     pub wall_time_ms: u64,
@@ -93,7 +94,7 @@ impl NodeReport {
         // A head of an unknown ID may be a learner's, so it counts only if no head has the commit.
         let marked_count = heads.iter().filter(|head| head.mark.is_some()).count();
         match &self.voters {
-            _ if is_majority(marked_count, self.replica_count) && heads.iter().all(is_behind) => {
+            _ if is_majority(marked_count, self.slots.len()) && heads.iter().all(is_behind) => {
                 HeadsAssessment::Behind
             }
             Some(voters) if has_quorum(voters, &is_behind) => HeadsAssessment::Behind,

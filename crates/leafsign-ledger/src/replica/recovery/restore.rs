@@ -207,7 +207,7 @@ pub fn check_replicas(
         return Err(RecoveryError::HigherLog(slot));
     }
     let is_missing = |slot: &Slot| nodes.participants.iter().all(|report| report.id.slot != *slot);
-    let slots = (0..nodes.replica_count).map(Slot).filter(is_missing);
+    let slots = nodes.slots.iter().filter(is_missing);
     let check_abandoned = |slots: &[Slot]| {
         let names = Vec::from_iter(slots.iter().map(Slot::to_string));
         match names.iter().all(|name| abandoned_names.contains(name)) {

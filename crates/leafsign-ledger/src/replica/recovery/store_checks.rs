@@ -73,7 +73,7 @@ fn check_current_set(ClusterReport { nodes, stores }: &ClusterReport) -> Result<
         return Err(describe_move(record));
     }
     if !stores.is_majority(stores.records.len() + stores.empty_count)
-        || !is_majority(stores.heads.len(), nodes.replica_count)
+        || !is_majority(stores.heads.len(), nodes.slots.len())
     {
         return Err(SealCause::StoresUnavailable.into());
     }
@@ -106,7 +106,7 @@ fn has_stores_rollback(input: PlanInput<'_>) -> bool {
         generation == 0 && stores.records.iter().any(|it| it.lost_epoch > Some(header.epoch));
     // No head leaves the previous stores before the fill, so a destination without them went back.
     let lacks_heads =
-        stores.inherited_record.is_some() && !is_majority(heads.len(), nodes.replica_count);
+        stores.inherited_record.is_some() && !is_majority(heads.len(), nodes.slots.len());
     are_heads_behind
         || lacks_heads
         || lacks_time_skip

@@ -32,7 +32,7 @@ fn create_record() -> Record {
     Record {
         origin: MAX_EPOCH,
         store_id: u64::MAX,
-        store_ids: (u64::MAX - 2..=u64::MAX).collect(),
+        store_ids: (u64::MAX - 6..=u64::MAX).collect(),
         owner: MAX_EPOCH,
         mark: Some(RecordedMark { mark: MAX_MARK, elapsed_us: u64::MAX, wall_time_ms: u64::MAX }),
         term: Some(RecordedTerm { ballot: MAX_BALLOT, previous: MAX_MARK }),
@@ -51,6 +51,7 @@ fn create_record() -> Record {
         retired_urls: vec!["s3://bucket/retired".into()],
         resumed_epoch: Some(ORIGIN),
         head_urls: vec!["s3://bucket/earlier".into()],
+        replicas_epoch: MAX_EPOCH,
         lost_mark: Some(MAX_MARK),
     }
 }

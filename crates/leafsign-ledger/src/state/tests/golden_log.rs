@@ -14,7 +14,7 @@ use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::login::LoginRule;
 use leafsign_protocol::operation::CallIdentity;
 use leafsign_protocol::{
-    DeviceProfile, Refusal, Sectors, SessionId, TeamId, TokenHash, decode, encode,
+    DeviceProfile, Refusal, Sectors, SessionId, Slot, TeamId, TokenHash, decode, encode,
 };
 use sha2::{Digest, Sha256};
 
@@ -211,6 +211,13 @@ fn create_log() -> Vec<Entry> {
     fixture.apply_valid([
         Decision::SupplyCertificateHashes(trees),
         Decision::AcceptLostRecords { ranges, description: "accept".into() },
+        Decision::SetReplicaChanges {
+            state: Box::new(ReplicaChangeState {
+                addresses: [(Slot(3), "host:7100".into())].into(),
+                leaving_slot: Some(Slot(1)),
+            }),
+            description: "remove".into(),
+        },
     ]);
     fixture.apply_valid([Decision::CheckCounters(fixture.state.compute_counter_checksum())]);
     // The first outcome is removed at once.

@@ -3,10 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
-use leafsign_transport::Role;
 
 use crate::deployment::{
-    Changes, OPERATOR_FILE, OPERATORS, Report, Spec, has_authority, write_deployment,
+    Changes, Node, OPERATOR_FILE, OPERATORS, Report, Spec, has_authority, keep_slots,
+    read_ledger_addresses, write_deployment,
 };
 use crate::files::get_parent_directory;
 use crate::operator::OperatorOptions;
@@ -43,6 +43,7 @@ pub struct ReplaceArgs {
 
 pub fn run_init(args: InitArgs, options: &GlobalOptions) -> anyhow::Result<()> {
     let spec = Spec::load(&args.spec)?;
+    let spec = spec.with_slots(keep_slots, &read_ledger_addresses(&args.output_directory)?)?;
     let is_new = !has_authority(&args.output_directory);
     let layout = spec.get_store_layout();
     // An existing cluster must be able to renew its certificates.
@@ -82,6 +83,8 @@ pub fn run_init(args: InitArgs, options: &GlobalOptions) -> anyhow::Result<()> {
 
 pub async fn run_replace(args: ReplaceArgs, options: &GlobalOptions) -> anyhow::Result<()> {
     let spec = Spec::load(&args.spec)?;
+    let directory = find_output_directory(&args.operator)?;
+    let spec = spec.with_slots(keep_slots, &read_ledger_addresses(directory)?)?;
     let node = spec.list_nodes().find(|node| node.name == args.node);
     let node_names = spec.list_nodes().map(|node| node.name.as_str());
     let names: Vec<_> = node_names.chain(OPERATORS.map(|(_, name)| name)).collect();
@@ -89,16 +92,9 @@ pub async fn run_replace(args: ReplaceArgs, options: &GlobalOptions) -> anyhow::
         let message = format!("--node {:?} is not one of {}", args.node, names.join(", "));
         return Err(UsageError(message).into());
     }
-    let directory = get_parent_directory(&args.operator.operator_config);
-    ensure!(
-        has_authority(directory),
-        "{} has no authority directory; use the {OPERATOR_FILE} in the output of `cluster init`",
-        directory.display()
-    );
-    if let Some(Role::Replica(slot)) = node.map(|node| node.role) {
-        let statuses = args.operator.connect().await?.get_statuses().await;
+    if let Some(slot) = node.and_then(Node::find_slot) {
         ensure!(
-            statuses.get(usize::from(slot.0)).is_none_or(Result::is_err),
+            args.operator.connect().await?.get_status(slot).await.is_err(),
             "{slot} still answers; stop it first, so that its slot never runs on two machines"
         );
     }
@@ -121,7 +117,18 @@ pub async fn run_replace(args: ReplaceArgs, options: &GlobalOptions) -> anyhow::
     print_report(&spec, directory, &report, &next_steps, options)
 }
 
-fn print_report(
+/// Returns the output of `cluster init` that holds the operator's file.
+pub(super) fn find_output_directory(operator: &OperatorOptions) -> anyhow::Result<&Path> {
+    let directory = get_parent_directory(&operator.operator_config);
+    ensure!(
+        has_authority(directory),
+        "{} has no authority directory; use the {OPERATOR_FILE} in the output of `cluster init`",
+        directory.display()
+    );
+    Ok(directory)
+}
+
+pub(super) fn print_report(
     spec: &Spec,
     directory: &Path,
     report: &Report,

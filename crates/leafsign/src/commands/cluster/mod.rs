@@ -2,6 +2,7 @@
 
 mod accept_archive;
 mod admin_token;
+mod apply;
 mod backup;
 mod backup_location;
 mod bootstrap;
@@ -30,6 +31,8 @@ enum Command {
     Init(init::InitArgs),
     /// Start the ledger on empty replicas, once, and print the first admin token
     Bootstrap(bootstrap::Args),
+    /// Add and remove replicas and stores until a running cluster has those of the spec
+    Apply(apply::Args),
     /// Issue or revoke admin tokens with the operator's certificate, while the ledger serves
     #[command(subcommand)]
     AdminToken(admin_token::Action),
@@ -64,6 +67,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
         match args.command {
             Command::Init(args) => init::run_init(args, options),
             Command::Bootstrap(args) => bootstrap::run(args, options).await,
+            Command::Apply(args) => apply::run(args, options).await,
             Command::AdminToken(action) => admin_token::run(action, options).await,
             Command::Status(args) => return status::run(args, options).await,
             Command::Backup(args) => backup::run(args, options).await,

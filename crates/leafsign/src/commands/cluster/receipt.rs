@@ -40,7 +40,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     let slot = operator.wait_for_ready_replica().await.context(
         "only a ledger that serves is known to hold the latest restore; a restored disk may not",
     )?;
-    let status = operator.get_statuses().await.swap_remove(slot.0.into())?;
+    let status = operator.get_status(slot).await?;
     let epoch = status.last_restore.context("this ledger has never been restored")?;
     let generation =
         status.generation.0.with_context(|| format!("{slot} runs an earlier release"))?;

@@ -8,7 +8,7 @@ use leafsign_protocol::operator::{MoveOptions, OperatorRequest, ReplicaStatus, S
 use leafsign_store::StoreUrl;
 
 use super::status::ClusterStatus;
-use crate::deployment::Spec;
+use crate::deployment::{Spec, keep_slots};
 use crate::operator::{Operator, OperatorOptions};
 use crate::output::print_result;
 use crate::{GlobalOptions, UsageError};
@@ -99,11 +99,12 @@ pub async fn run_declare_destroyed(
 pub async fn run_move(args: MoveArgs, options: &GlobalOptions) -> anyhow::Result<()> {
     args.removed.check_absent()?;
     let spec = Spec::load(&args.spec)?;
-    let Spec { reservation_stores, head_stores, .. } = spec;
+    let operator = args.operator.connect().await?;
+    let addresses = operator.list_addresses().await?;
+    let Spec { reservation_stores, head_stores, .. } = spec.with_slots(keep_slots, &addresses)?;
     let urls: Vec<_> = reservation_stores.iter().map(ToString::to_string).collect();
     let move_options =
-        Appended(MoveOptions { head_stores: head_stores.clone(), are_stores_lost: false });
-    let operator = args.operator.connect().await?;
+        Appended(MoveOptions { head_stores: head_stores.clone(), ..MoveOptions::default() });
     let create_request =
         || OperatorRequest::MoveStores { urls: urls.clone(), options: move_options.clone() };
     operator.call_cluster(create_request).await?;

@@ -60,7 +60,7 @@ fn assess_quorum(
     signers: &[SignerStatus],
     stores: &[StoreStatus],
 ) -> (State, Option<String>) {
-    let slots = (0..replicas.len() as u8).map(Slot);
+    let slots = replicas.iter().map(|row| row.slot);
     let idle: Vec<_> =
         slots.filter(|slot| !is_voting(statuses, *slot)).map(|slot| slot.to_string()).collect();
     let (fault, stall) =

@@ -79,6 +79,7 @@ pub enum State {
 
 #[derive(Serialize)]
 pub struct ReplicaRow {
+    pub slot: Slot,
     pub name: String,
     pub address: String,
     pub status: Option<ReplicaStatus>,
@@ -123,11 +124,12 @@ impl ClusterStatus {
     }
 
     pub async fn collect(operator: &Operator) -> Self {
-        let results = (0..).map(Slot).zip(&operator.addresses).zip(operator.get_statuses().await);
+        let results = operator.get_slot_statuses().await.into_iter();
         let replicas: Vec<_> = results
-            .map(|((slot, address), result)| ReplicaRow {
+            .map(|(slot, result)| ReplicaRow {
+                slot,
                 name: slot.to_string(),
-                address: address.clone(),
+                address: operator.find_address(slot).unwrap_or_default(),
                 error: result.as_ref().err().map(ToString::to_string),
                 status: result.ok(),
             })
@@ -277,9 +279,11 @@ pub(super) mod tests {
             accepted_loss_len: Default::default(),
             unretired_stores: Default::default(),
             generation: Default::default(),
+            membership: Default::default(),
         };
         edit(&mut status);
         ReplicaRow {
+            slot: Slot(slot),
             name: Slot(slot).to_string(),
             address: String::new(),
             status: Some(status),

@@ -1,0 +1,95 @@
+//! Passes the latest known replicas to Raft, the peers and the status.
+
+use std::sync::Arc;
+
+use leafsign_protocol::{MembershipStatus, ReplicaSet, Slot, SlotSet};
+
+use super::messages::StatusReport;
+use super::{Phase, Replica};
+use crate::reservations::Record;
+
+impl Replica {
+    /// Returns the replicas to which the driver must keep links.
+    pub fn get_replicas(&self) -> &Arc<ReplicaSet> {
+        self.known_replicas.get_replicas()
+    }
+
+    /// Call it periodically, and when the applied state or a peer shows later replicas.
+    pub(super) fn update_replicas(&mut self) {
+        let (origin, applied) = (self.summary.header.origin, self.summary.find_replicas());
+        let recorded = self.find_latest_record().and_then(Record::find_replicas);
+        let earlier_slots = self.known_replicas.get_slots();
+        self.known_replicas.choose_latest(origin, applied.map(Arc::new), recorded);
+        let slots = self.known_replicas.get_slots();
+        if slots != earlier_slots {
+            let is_member = slots.contains(self.config.slot);
+            tracing::info!(replicas = %slots, is_member, "the cluster's replicas have changed");
+        }
+        self.peers.retain_slots(self.get_linked_slots());
+        let leaving_slot = self.summary.replica_changes.leaving_slot;
+        let learner_slots = leaving_slot.into_iter().fold(slots, SlotSet::without_slot);
+        self.raft.set_learner_slots(self.now.monotonic, learner_slots);
+    }
+
+    /// A peer reports its replicas even if this replica does not know that peer yet.
+    pub(super) fn record_reported_replicas(&mut self, from: Slot, report: &StatusReport) {
+        if let Some(replicas) = report.replicas.0.clone()
+            && self.known_replicas.record_report(from, report.status.disk.origin, replicas)
+        {
+            self.update_replicas();
+        }
+    }
+
+    /// Returns the record with the latest replicas, in the log's stores or the configured ones.
+    pub(super) fn find_latest_record(&self) -> Option<&Record> {
+        let configured_records = match &self.phase {
+            Phase::Recovering(cold_start) => cold_start.list_records(),
+            _ => &[],
+        };
+        let origin = self.summary.header.origin;
+        let records = (self.stores.list_valid_records().map(|(_, record)| record))
+            .chain(configured_records.iter().map(|record| &**record))
+            .filter(|record| origin.is_none_or(|origin| origin == record.origin));
+        records.max_by_key(|record| record.get_replicas_rank())
+    }
+
+    pub(super) fn get_linked_slots(&self) -> SlotSet {
+        self.known_replicas.get_linked_slots(self.is_committing())
+    }
+
+    pub(super) fn list_peer_slots(&self) -> impl Iterator<Item = Slot> + use<> {
+        self.known_replicas.get_slots().without_slot(self.config.slot).iter()
+    }
+
+    /// Returns the replicas of which a majority must work. One that is being added is not among them.
+    pub(super) fn get_voter_slots(&self) -> SlotSet {
+        match self.summary.header.has_version_5() {
+            true => self.raft.get_log().get_members().get_slots(),
+            false => self.known_replicas.get_slots(),
+        }
+    }
+
+    /// Returns whether `slots` could elect a leader, or run a cold start.
+    pub(super) fn is_group_majority(&self, slots: impl Iterator<Item = Slot> + Clone) -> bool {
+        let (known_slots, voter_slots) = (self.known_replicas.get_slots(), self.get_voter_slots());
+        let is_changing = known_slots.len() == voter_slots.len() + 1
+            && voter_slots.iter().all(|slot| known_slots.contains(slot));
+        let sets = [known_slots, self.known_replicas.get_generation_slots()].into_iter();
+        sets.chain(is_changing.then_some(voter_slots)).any(|set| set.has_majority(slots.clone()))
+    }
+
+    /// Returns whether this replica is being removed, and so must give up its signers and the lead.
+    pub(super) fn is_leaving(&self) -> bool {
+        self.summary.replica_changes.leaving_slot == Some(self.config.slot)
+    }
+
+    pub(super) fn describe_membership(&self) -> MembershipStatus {
+        let layout = self.summary.placement.as_ref().map(|placement| &placement.layout);
+        MembershipStatus {
+            replicas: ReplicaSet::clone(self.get_replicas()),
+            head_urls: layout.map(|layout| layout.head_urls.clone()).unwrap_or_default(),
+            voter_slots: self.summary.members.get_slots(),
+            leaving_slot: self.summary.replica_changes.leaving_slot,
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Reads the cluster's replicas from its leader, and waits for their changes.
+
+use std::time::{Duration, Instant};
+
+use anyhow::bail;
+use leafsign_ledger::reservations::StoreLayout;
+use leafsign_protocol::operator::{ReplicaStatus, Role};
+use leafsign_protocol::{MembershipStatus, Slot, SlotSet};
+
+use super::plan::ClusterState;
+use crate::operator::Operator;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PRINT_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The statuses of the replicas that answer, while one of them leads.
+pub struct Observation {
+    pub leader: ReplicaStatus,
+    pub membership: MembershipStatus,
+    pub statuses: Vec<ReplicaStatus>,
+}
+
+impl Observation {
+    async fn collect(operator: &Operator) -> Option<Self> {
+        let statuses = Vec::from_iter(operator.get_statuses().await.into_iter().flatten());
+        let leaders = statuses.iter().filter(|it| it.role == Role::Leader && it.leader.is_some());
+        let leader = leaders.max_by_key(|status| status.applied)?.clone();
+        Some(Self { membership: leader.membership.0.clone().unwrap_or_default(), leader, statuses })
+    }
+
+    pub fn get_state(&self) -> ClusterState {
+        let record_urls = self.leader.stores.iter().map(|store| store.url.clone()).collect();
+        ClusterState {
+            layout: StoreLayout { record_urls, head_urls: self.membership.head_urls.clone() },
+            ready_slots: self.leader.voting_replicas.iter().copied().collect(),
+        }
+    }
+
+    pub fn get_slots(&self) -> SlotSet {
+        self.get_state().layout.get_slots()
+    }
+
+    pub fn find_status(&self, slot: Slot) -> Option<&ReplicaStatus> {
+        self.statuses.iter().find(|status| status.id.slot == slot)
+    }
+
+    /// Describes what the leaders still do by themselves. Only a replica of `target_slots` is awaited,
+    /// since the plan removes the others.
+    pub fn describe_pending_work(&self, target_slots: SlotSet) -> Option<String> {
+        let (slots, MembershipStatus { voter_slots, leaving_slot, .. }) =
+            (self.get_slots(), &self.membership);
+        if let Some(slot) = leaving_slot {
+            return Some(format!("{slot} is handing its work over"));
+        }
+        if self.leader.head.0.as_ref().is_some_and(|head| head.destination_urls.is_some()) {
+            return Some(format!("the heads are moving; {} vote", self.get_state().ready_slots));
+        }
+        let mut joining_slots = slots.iter().filter(|slot| !voter_slots.contains(*slot));
+        joining_slots
+            .find(|slot| target_slots.contains(*slot))
+            .map(|slot| self.describe_catch_up(slot))
+    }
+
+    pub fn describe_catch_up(&self, slot: Slot) -> String {
+        let Some(status) = self.find_status(slot) else { return format!("{slot} does not answer") };
+        match status.head.0.as_ref().and_then(|head| head.error.as_ref()) {
+            Some(error) => format!("{slot} cannot use its head: {error}"),
+            None => format!(
+                "{slot} is catching up, and has {} bytes of the archive",
+                status.archive_len
+            ),
+        }
+    }
+}
+
+/// Returns the first observation for which `describe_wait` returns `None`, and prints its descriptions
+/// meanwhile. Fails once one description has lasted for the operator's timeout.
+pub async fn wait_for_cluster(
+    operator: &Operator,
+    describe_wait: impl Fn(&Observation) -> Option<String>,
+) -> anyhow::Result<Observation> {
+    let (mut description, mut printed) = (String::new(), String::new());
+    let (mut changed_at, mut printed_at) = (Instant::now(), Instant::now());
+    loop {
+        let latest = match Observation::collect(operator).await {
+            Some(observation) => match describe_wait(&observation) {
+                Some(latest) => latest,
+                None => return Ok(observation),
+            },
+            None => "no replica leads; see `leafsign cluster status`".to_owned(),
+        };
+        if latest != description {
+            (description, changed_at) = (latest, Instant::now());
+        }
+        if changed_at.elapsed() >= operator.timeout {
+            bail!("after {:?}, {description}. Run the command again to continue", operator.timeout);
+        }
+        if description != printed && printed_at.elapsed() >= PRINT_INTERVAL {
+            eprintln!("  waiting: {description}");
+            (printed, printed_at) = (description.clone(), Instant::now());
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
