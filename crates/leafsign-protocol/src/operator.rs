@@ -404,6 +404,22 @@ pub struct ReplicaStatus {
     /// `None` from wire version 5.
     #[serde(default)]
     pub membership: Appended<Option<crate::MembershipStatus>>,
+    #[serde(default)]
+    pub catch_up: Appended<Option<CatchUpStatus>>,
+    /// The replicas that this one hears, itself included, and that hold the whole history. `None` from
+    /// wire version 5.
+    #[serde(default)]
+    pub full_copies: Appended<Option<Vec<Slot>>>,
+}
+
+/// A replica's copy of a peer's archive.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct CatchUpStatus {
+    pub source: Slot,
+    /// The verified bytes on its disk, with those that it had before.
+    pub copied_len: u64,
+    /// Equals `copied_len` until a source has answered.
+    pub total_len: u64,
 }
 
 /// A replica's verification of the archive's records from before cluster version 4.

@@ -3,6 +3,7 @@
 //! Everything here blocks. The checkpoint and the archive prefix that it names hold only committed
 //! entries; the log holds the entries after them.
 
+mod copy;
 mod log_version;
 mod quarantine;
 mod replacement;
@@ -17,6 +18,7 @@ use leafsign_protocol::operator::Checkpoint;
 use leafsign_protocol::{decode, encode};
 use serde::{Deserialize, Serialize};
 
+pub use self::copy::CopyProgress;
 pub use self::log_version::find_log_version;
 pub use self::quarantine::{
     HistoryEpochs, list_renamed_files, remove_copied_files, remove_replaced_files,
@@ -49,6 +51,7 @@ const CHECKPOINT_FILE: &str = "checkpoint";
 pub struct Disk {
     pub metadata: Metadata,
     pub state: LedgerState,
+    /// It ends at `state`, or else at the [`CopyProgress`] of an interrupted catch-up.
     pub archive: Archive,
     pub log_files: RaftLog,
     /// The entries after `state`.
@@ -156,8 +159,9 @@ impl Disk {
         if let Some(version) = upgrade::find_old_version(&state, &log) {
             upgrade::admit_old_data(&**file_system, version, policy)?;
         }
-        return_copied_segments(&**file_system, archive_len.div_ceil(options.archive_segment_len))?;
-        let archive = Archive::open(file_system.clone(), options, archive_len)?;
+        // Until a peer has supplied a history, the quarantined files are tried again, in place of a copy.
+        let may_resume = log.get_last().is_some() || !has_quarantined_files(&**file_system)?;
+        let archive = copy::open_archive(file_system, options, archive_len, may_resume)?;
         Ok(Self { metadata, state, archive, log_files, log })
     }
 }
@@ -255,6 +259,12 @@ pub fn write_checkpoint(
     Ok(write_document(file_system, CHECKPOINT_FILE, version, &encode(&checkpoint))?)
 }
 
+/// Returns whether release 0.4.0 refuses the state of `checkpoint`. Only beside such a checkpoint may
+/// a file have a format that that release lacks.
+pub fn has_version_5(checkpoint: &Checkpoint) -> bool {
+    matches!(decode::<(u8, u32)>(&checkpoint.state), Ok((0, 5..)))
+}
+
 pub fn write_metadata(
     file_system: &dyn FileSystem,
     metadata: &Metadata,
@@ -288,7 +298,8 @@ pub(crate) fn is_restored_file(name: &str) -> bool {
 /// never renames or removes a file of anyone else.
 fn is_data_file(name: &str) -> bool {
     let name = get_final_name(name);
-    [CHECKPOINT_FILE, replacement::FILE_NAME, upgrade::RELEASED_TAIL_FILE].contains(&name)
+    [CHECKPOINT_FILE, copy::FILE_NAME, replacement::FILE_NAME, upgrade::RELEASED_TAIL_FILE]
+        .contains(&name)
         || RaftLog::is_own_file(name)
         || Archive::is_own_file(name)
 }

@@ -223,7 +223,7 @@ fn copies_an_archive_to_a_disk_whose_quarantine_leaves_no_room_for_it() {
         let offset = archive.append_blob(1, &[index; 1000]).unwrap();
         archive.flush().unwrap();
         let records = archive.create_reader().read_raw(offset, archive.len(), 0).unwrap().into();
-        ApplyTask::AppendCopy { offset, records }
+        ApplyTask::AppendCopy { offset, records, mark: Some(Mark::default()) }
     };
     let tasks = Vec::from_iter((0..100).map(create_task));
     let read_segments = |files: &MemoryFileSystem, prefix: &str| {

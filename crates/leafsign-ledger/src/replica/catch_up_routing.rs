@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leafsign_protocol::operator::OperatorReplyFrame;
+use leafsign_protocol::operator::{CatchUpStatus, OperatorReplyFrame};
 use leafsign_protocol::{Mark, Priority, Slot};
 
 use super::eligibility::QuorumEligibility;
@@ -24,9 +24,32 @@ impl Replica {
             let (now, entropy) = (self.now.monotonic, self.draw_random());
             let (mark, archive_len) = (self.summary.mark, self.summary.archive_len);
             let confirmed_len = self.checkpoints.get_confirmed_archive_len();
-            let catch_up = CatchUp::new(now, entropy, leader, mark, confirmed_len, archive_len);
+            let mut catch_up = CatchUp::new(now, entropy, leader, mark, confirmed_len, archive_len);
+            self.summary.copy.take().into_iter().for_each(|copy| catch_up.resume_copy(copy));
             self.enter_phase(Phase::CatchingUp(Box::new(catch_up)));
             self.poll_catch_up(actions);
+        }
+    }
+
+    /// Returns whether the committed entries wait, so that a leader can ask for the catch-up that a
+    /// restart has interrupted. To apply one would remove the copied records.
+    pub(super) fn awaits_resumption(&self) -> bool {
+        self.summary.copy.is_some()
+            && matches!(self.phase, Phase::Following)
+            && self.now.monotonic < self.started_at + STEP_TIMEOUT
+    }
+
+    /// Call it before the applier gets an entry or a lookup.
+    pub(super) fn remove_suspended_copy(&mut self, actions: &mut Vec<Action>) {
+        if self.summary.copy.take().is_some() {
+            actions.push(Action::Run(Task::Apply(ApplyTask::RemoveSuspendedCopy)));
+        }
+    }
+
+    pub(super) fn describe_catch_up(&self) -> Option<CatchUpStatus> {
+        match &self.phase {
+            Phase::CatchingUp(catch_up) => Some(catch_up.get_status()),
+            _ => None,
         }
     }
 
@@ -118,10 +141,11 @@ impl Replica {
                     self.send_to_peer(source, Priority::Log, message, actions);
                     continue;
                 }
-                CatchUpEvent::Append { offset, records } => {
-                    ApplyTask::AppendCopy { offset, records }
+                CatchUpEvent::Append { offset, records, mark } => {
+                    ApplyTask::AppendCopy { offset, records, mark }
                 }
                 CatchUpEvent::Install(checkpoint) => ApplyTask::Install(checkpoint),
+                CatchUpEvent::Suspend => ApplyTask::SuspendCopy,
                 CatchUpEvent::Abandon => ApplyTask::RemoveCopy,
             };
             if !matches!(task, ApplyTask::AppendCopy { .. }) {

@@ -13,6 +13,7 @@ mod backlog;
 mod catch_up_routing;
 mod completions;
 mod confirmations;
+mod copies;
 mod eligibility;
 mod evidence;
 #[cfg(test)]
@@ -105,6 +106,7 @@ const MAX_APPLY_BYTES: usize = MAX_ENTRY_BYTES / 2;
 pub struct Replica {
     config: Arc<ReplicaConfig>,
     now: Now,
+    started_at: Duration,
     /// Counts the random values that were derived from `now.entropy`.
     draw_count: u64,
     phase: Phase,
@@ -191,6 +193,7 @@ impl Replica {
         let id = create_id(config.slot, now.entropy);
         let mut replica = Self {
             now,
+            started_at: now.monotonic,
             draw_count: 0,
             phase: Phase::Following,
             timers: Timers::default(),
@@ -469,10 +472,15 @@ impl Replica {
         tracing::info!(term = %ballot.term, "this replica leads");
         self.phase = Phase::Preparing(ballot);
         self.leader_placement = LeaderPlacement::default();
+        self.remove_suspended_copy(actions);
         actions.push(Action::Run(Task::Apply(ApplyTask::TakeSnapshot)));
     }
 
     fn dispatch_committed_entries(&mut self, actions: &mut Vec<Action>) {
+        if self.dispatched_count >= self.raft.get_commit_count() || self.awaits_resumption() {
+            return;
+        }
+        self.remove_suspended_copy(actions);
         let (log, commit_count) = (self.raft.get_log(), self.raft.get_commit_count());
         while self.dispatched_count < commit_count {
             let (mut entries, mut byte_count) = (Vec::new(), 0);

@@ -90,6 +90,8 @@ impl Replica {
                     .collect(),
             ),
             accepted_loss_len: Appended(self.summary.accepted_losses.count_bytes()),
+            catch_up: Appended(self.describe_catch_up()),
+            full_copies: Appended(Some(self.list_full_copies())),
             unretired_stores: Appended(unretired_stores),
             generation: Appended(self.describe_generation()),
             membership: Appended(Some(self.describe_membership())),

@@ -17,7 +17,7 @@ use super::jobs::{
 };
 use super::snapshot::{AppliedSummary, KeyRates, Snapshot};
 use crate::consensus::Entry;
-use crate::disk::{read_checkpoint, return_copied_segments};
+use crate::disk::{CopyProgress, read_checkpoint, return_copied_segments};
 use crate::migration::void::BindingScan;
 use crate::state::{
     Batch, Decision, Effects, LedgerState, Lookup, MICROS_PER_SECOND, Records, SignBatch, SignItem,
@@ -44,8 +44,14 @@ pub enum ApplyTask {
     AppendCopy {
         offset: u64,
         records: Bytes,
+        /// Of their checkpoint, if a later catch-up may resume after them.
+        mark: Option<Mark>,
     },
     RemoveCopy,
+    /// Ends a catch-up, and keeps its records for the next one.
+    SuspendCopy,
+    /// Has no completion.
+    RemoveSuspendedCopy,
     Install(Checkpoint),
     Discard,
     Read(Read),
@@ -82,6 +88,8 @@ pub struct Applier {
     pub(super) archive: Archive,
     /// The archive's length at the state's last entry.
     pub(super) archive_len: u64,
+    /// Of the records beyond `archive_len`.
+    pub(super) copy: Option<CopyProgress>,
     pub(super) generation: u64,
     pub(super) context: Arc<JobContext>,
     pub(super) max_version: u32,
@@ -91,7 +99,7 @@ pub struct Applier {
     slot: Slot,
     rates: KeyRates,
     /// Bytes of the entries since the last checkpoint, and the archive's length at that checkpoint.
-    unsaved: (u64, u64),
+    pub(super) unsaved: (u64, u64),
     /// The tasks from one whose lookup needs a damaged record on. It has changed nothing.
     blocked_tasks: VecDeque<ApplyTask>,
     /// The marks whose hashes are in damaged records. They delay no other task.
@@ -99,7 +107,7 @@ pub struct Applier {
 }
 
 impl Applier {
-    /// `archive` must end at the last entry of `state`.
+    /// `archive` must end at the last entry of `state`, or at the saved [`CopyProgress`].
     pub fn new(
         config: &ReplicaConfig,
         file_system: Arc<dyn FileSystem>,
@@ -107,6 +115,10 @@ impl Applier {
         fill_random: impl Fn(&mut [u8]) + Send + Sync + 'static,
     ) -> Result<Self, ReplicaError> {
         let checkpoint = read_checkpoint(&*file_system)?;
+        let copy = CopyProgress::read_file(&*file_system)?;
+        let copy = copy.filter(|copy| copy.archive_len == archive.len());
+        let checkpoint_len = checkpoint.as_ref().map_or(0, |it| it.archive_len);
+        let archive_len = if copy.is_some() { checkpoint_len } else { archive.len() };
         let context = Arc::new(JobContext {
             file_system,
             key_encryption_key: config.key_encryption_key.clone(),
@@ -117,12 +129,13 @@ impl Applier {
             computed_summaries: Default::default(),
             tree_searches: Default::default(),
         });
-        let (rates, archive_len, slot) = (KeyRates::new(&state), archive.len(), config.slot);
+        let (rates, slot) = (KeyRates::new(&state), config.slot);
         let max_version = config.max_cluster_version;
         let mut applier = Self {
             state,
             archive,
             archive_len,
+            copy,
             generation,
             context,
             max_version,
@@ -177,6 +190,7 @@ impl Applier {
                 .cloned()
                 .collect(),
             accepted_losses,
+            copy: self.copy,
             generation: self.generation,
             mark: self.state.history.get_mark(),
             header: self.state.header,
@@ -267,13 +281,18 @@ impl Applier {
                 is_contained => Completion::MarkChecked { mark, is_contained: is_contained? },
             },
             ApplyTask::Resume | ApplyTask::DropBlockedEntries => unreachable!("`run_task` resumes"),
-            ApplyTask::AppendCopy { offset, records } => {
-                Completion::CopyAppended { archive_len: self.append_copy(offset, &records)? }
+            ApplyTask::AppendCopy { offset, records, mark } => {
+                Completion::CopyAppended { archive_len: self.append_copy(offset, &records, mark)? }
             }
             ApplyTask::RemoveCopy => {
-                self.truncate_archive(self.archive_len)?;
+                self.remove_copy()?;
                 Completion::Replaced(self.get_summary())
             }
+            ApplyTask::SuspendCopy => {
+                self.suspend_copy()?;
+                Completion::Replaced(self.get_summary())
+            }
+            ApplyTask::RemoveSuspendedCopy => return self.remove_copy().map(|()| None),
             ApplyTask::Install(checkpoint) => self.replace_state(Some(&checkpoint))?,
             ApplyTask::Discard => self.replace_state(None)?,
             ApplyTask::Read(read) => {

@@ -11,16 +11,9 @@ use super::Completion;
 use super::applier::Applier;
 use super::jobs::{Caller, CheckpointFile, Job, JobOutput, JobQueueKind};
 use crate::ReplicaError;
-use crate::disk::{
-    list_renamed_files, remove_copied_files, rename_discarded_segments, write_checkpoint,
-};
+use crate::disk::{list_renamed_files, rename_discarded_segments, write_checkpoint};
 use crate::state::{LedgerState, StateDigest};
-use crate::storage::{
-    ArchiveReader, StorageError, has_placeholder, skip_records, verify_received_records,
-};
-
-/// The free space beyond `min_free_bytes` that a copy needs for one append, its indexes and the log.
-const COPY_MARGIN_SEGMENT_COUNT: u64 = 4;
+use crate::storage::{ArchiveReader, StorageError};
 
 impl Applier {
     /// Encodes the state after an entry at which every replica does so.
@@ -42,50 +35,6 @@ impl Applier {
             let digest = StateDigest { mark: checkpoint.mark, digest };
             Ok(JobOutput::Encoded { generation, checkpoint, digest })
         }))
-    }
-
-    /// Adds a peer's `records` at `offset`, and returns their end, or `None` if they are damaged.
-    ///
-    /// The peer's are confirmed and this replica's may not be, so it fails if they differ (D4).
-    pub(super) fn append_copy(
-        &mut self,
-        offset: u64,
-        records: &[u8],
-    ) -> Result<Option<u64>, ReplicaError> {
-        let held_len = records.len().min((self.archive.len() - offset) as usize);
-        if held_len > 0 {
-            if verify_received_records(records, offset).is_err() {
-                return Ok(None);
-            }
-            let (reader, end) = (self.archive.create_reader(), self.archive.len());
-            // The scrub repairs a damaged record.
-            let own = keep_io_error(reader.read_raw(offset, end, held_len))?;
-            let own = own
-                .filter(|own| !has_placeholder(own, offset) && !has_placeholder(records, offset));
-            if own.is_some_and(|own| own != records[..held_len]) {
-                return Err(create_divergence_error(offset));
-            }
-        }
-        self.free_disk_space()?;
-        match self.archive.append_raw(&skip_records(records, offset, offset + held_len as u64)) {
-            Err(StorageError::InvalidArgument(_)) => Ok(None),
-            result => Ok(result.map(|()| Some(offset + records.len() as u64))?),
-        }
-    }
-
-    /// A disk may lack the space for a quarantined archive and its copy.
-    fn free_disk_space(&mut self) -> Result<(), ReplicaError> {
-        let (file_system, segment_len) =
-            (&*self.context.file_system, self.archive.get_segment_len());
-        let segment_numbers = self.compared_segment_count..self.archive.len() / segment_len;
-        let needed_bytes =
-            self.min_free_bytes.saturating_add(COPY_MARGIN_SEGMENT_COUNT * segment_len);
-        if !segment_numbers.is_empty() && file_system.get_free_bytes()? < needed_bytes {
-            self.compared_segment_count = segment_numbers.end;
-            self.archive.create_sync_job()?.run()?;
-            remove_copied_files(file_system, segment_numbers)?;
-        }
-        Ok(())
     }
 
     /// Replaces the state with a later one whose archive is already appended, or with an empty one.
@@ -111,7 +60,9 @@ impl Applier {
             }
             self.archive.create_sync_job()?.run()?;
             write_checkpoint(&*context.file_system, Some(checkpoint))?;
+            self.forget_copy()?;
         } else {
+            self.forget_copy()?;
             self.state = LedgerState::default();
             rename_discarded_segments(&*context.file_system)?;
             write_checkpoint(&*context.file_system, None)?;
@@ -230,14 +181,16 @@ fn create_answer(generation: u64, caller: Caller, reply: Option<OperatorReply>) 
     JobOutput::Answer { generation, caller, result: reply.ok_or_else(error) }
 }
 
-fn create_divergence_error(offset: u64) -> ReplicaError {
+pub(super) fn create_divergence_error(offset: u64) -> ReplicaError {
     ReplicaError::Inconsistent(format!(
         "its archive after offset {offset} differs from that of a majority of the replicas"
     ))
 }
 
 /// Returns `None` for a read that failed because of damage or its arguments.
-fn keep_io_error(result: Result<Vec<u8>, StorageError>) -> Result<Option<Bytes>, StorageError> {
+pub(super) fn keep_io_error(
+    result: Result<Vec<u8>, StorageError>,
+) -> Result<Option<Bytes>, StorageError> {
     match result {
         Err(error @ StorageError::Io { .. }) => Err(error),
         result => Ok(result.ok().map(Bytes::from)),

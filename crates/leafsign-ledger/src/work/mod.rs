@@ -13,6 +13,7 @@ mod audit;
 mod certificate_hashing;
 mod checkpoints;
 mod computed_summaries;
+mod copies;
 mod describe;
 mod jobs;
 mod log_writer;

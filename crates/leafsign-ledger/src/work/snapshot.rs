@@ -31,6 +31,8 @@ pub struct AppliedSummary {
     /// All records that placeholders replace, unless an operator has accepted their loss.
     pub placeholder_ranges: Vec<std::ops::Range<u64>>,
     pub accepted_losses: crate::state::AcceptedLosses,
+    /// The records of a suspended catch-up, which follow those of the state.
+    pub copy: Option<crate::disk::CopyProgress>,
     pub key_count: usize,
     pub members: Arc<Members>,
     pub replica_changes: Arc<crate::state::ReplicaChangeState>,

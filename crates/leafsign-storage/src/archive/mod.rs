@@ -280,6 +280,18 @@ impl Archive {
         }))
     }
 
+    /// Makes the records durable that were copied after `start`. The archive can later be opened at
+    /// either length. It saves no tail index, since the copy may be of another history.
+    pub fn sync_copy(&mut self, start: u64) -> Result<()> {
+        let catalog = self.reader.catalog.clone();
+        catalog.record_checkpoint_len(self.len())?;
+        catalog.record_copy_start(start);
+        self.flush()?;
+        catalog.checksums.record_checkpoint_len(self.len());
+        catalog.segments.sync()?;
+        catalog.checksums.write_file()
+    }
+
     /// Returns the job that saves the index of the records that have no run yet.
     pub fn create_tail_job(&mut self) -> SyncJob {
         let catalog = self.reader.catalog.clone();

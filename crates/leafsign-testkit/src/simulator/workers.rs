@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use fastrand::Rng;
+use leafsign_ledger::disk::CopyProgress;
 use leafsign_ledger::state::LedgerState;
 use leafsign_ledger::storage::{Archive, FileSystem, RaftLog};
 use leafsign_ledger::work::{
@@ -36,8 +36,6 @@ pub struct Workers {
     jobs: Vec<(u64, Job)>,
     /// That queue has one thread, so its jobs end in order.
     checkpoint_end_ms: u64,
-    /// The records of an unfinished catch-up.
-    copied_records: Vec<(u64, Bytes)>,
     has_failed: bool,
 }
 
@@ -58,7 +56,9 @@ pub struct WorkersImage {
     state: LedgerState,
     archive_len: u64,
     generation: u64,
-    copied_records: Vec<(u64, Bytes)>,
+    /// The archive's length with the records of an unfinished catch-up.
+    copied_len: u64,
+    copy: Option<CopyProgress>,
 }
 
 impl Workers {
@@ -89,7 +89,6 @@ impl Workers {
             apply_end_times_ms: VecDeque::new(),
             jobs: Vec::new(),
             checkpoint_end_ms: 0,
-            copied_records: Vec::new(),
             has_failed: false,
         })
     }
@@ -103,13 +102,11 @@ impl Workers {
         max_delay_ms: u64,
     ) -> Result<Self, ReplicaError> {
         let log_files = RaftLog::open(disk.clone(), &config.storage)?;
-        let archive = Archive::open(disk.clone(), &config.storage, image.archive_len)?;
+        let archive = Archive::open(disk.clone(), &config.storage, image.copied_len)?;
         let parts = (log_files, (image.state, archive, image.generation));
         let mut workers = Self::new(config, disk, parts, rng, max_delay_ms)?;
-        for (offset, records) in image.copied_records.iter().cloned() {
-            workers.applier.run_task(ApplyTask::AppendCopy { offset, records }, &mut Vec::new())?;
-        }
-        Ok(Self { copied_records: image.copied_records, ..workers })
+        workers.applier.adopt_copy(image.copy, image.archive_len);
+        Ok(workers)
     }
 
     /// Runs every queued task first, since a task cannot be copied. Returns `None` after a failure.
@@ -125,7 +122,8 @@ impl Workers {
             state: self.applier.get_state().clone(),
             archive_len: summary.archive_len,
             generation: summary.generation,
-            copied_records: self.copied_records.clone(),
+            copied_len: self.applier.get_archive().len(),
+            copy: summary.copy,
         })
     }
 
@@ -204,15 +202,6 @@ impl Workers {
     }
 
     fn run_apply_task(&mut self, task: ApplyTask) -> Result<Vec<ApplyOutput>, ReplicaError> {
-        match &task {
-            ApplyTask::AppendCopy { offset, records } => {
-                self.copied_records.push((*offset, records.clone()))
-            }
-            ApplyTask::RemoveCopy | ApplyTask::Install(_) | ApplyTask::Discard => {
-                self.copied_records.clear()
-            }
-            _ => {}
-        }
         let is_copied = matches!(task, ApplyTask::Install(_));
         let (changes_state, mut outputs) =
             (is_copied || matches!(task, ApplyTask::Apply(_)), Vec::new());

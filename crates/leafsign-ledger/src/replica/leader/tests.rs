@@ -46,6 +46,7 @@ impl Harness {
             replica_changes: Default::default(),
             placeholder_ranges: Vec::new(),
             accepted_losses: Default::default(),
+            copy: None,
             unknown_ranges: Vec::new(),
             call_time_ms: 0,
             generation: 0,

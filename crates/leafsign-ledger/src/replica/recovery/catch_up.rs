@@ -1,7 +1,7 @@
 //! Copies a peer's confirmed checkpoint and the missing suffix of its archive.
 //!
-//! A failed copy resumes after the verified records, from any peer of the same history. The link
-//! gives the chunks only the bandwidth that the log leaves.
+//! A failed copy resumes after the verified records, from any peer of the same history, also after
+//! a restart. The link gives the chunks only the bandwidth that the log leaves.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,11 +9,12 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use leafsign_flow::{DelayWindow, Permit};
 use leafsign_protocol::operator::{
-    Checkpoint, ChunkRequest, MAX_CHUNK_LEN, OperatorFrame, OperatorReply, OperatorReplyFrame,
-    OperatorRequest, Part, PartialCheckpoint,
+    CatchUpStatus, Checkpoint, ChunkRequest, MAX_CHUNK_LEN, OperatorFrame, OperatorReply,
+    OperatorReplyFrame, OperatorRequest, Part, PartialCheckpoint,
 };
 use leafsign_protocol::{Mark, Slot};
 
+use crate::disk::{CopyProgress, has_version_5};
 use crate::storage::get_whole_records_len;
 use crate::timing::{NODE_TIMEOUT, STATUS_INTERVAL, STEP_TIMEOUT};
 
@@ -32,6 +33,12 @@ pub struct CatchUp {
     /// The `archive_len` bytes on disk are a prefix of the archive of every history that has `mark`.
     mark: Option<Mark>,
     archive_len: u64,
+    /// The archive's length in the latest checkpoint that a source has offered.
+    total_len: u64,
+    /// Whether that checkpoint has cluster version 5. Release 0.4.0 would leave a stale [`CopyProgress`].
+    is_resumable: bool,
+    /// Whether a source's checkpoint has not continued the copy since records last arrived.
+    is_refused: bool,
     /// When the copy last advanced.
     advanced_at: Duration,
     step: Step,
@@ -41,7 +48,7 @@ pub struct CatchUp {
     events: Vec<CatchUpEvent>,
 }
 
-/// `Install` and `Abandon` end the catch-up.
+/// `Install`, `Suspend` and `Abandon` end the catch-up.
 #[derive(Clone, Debug)]
 pub enum CatchUpEvent {
     Request {
@@ -52,9 +59,13 @@ pub enum CatchUpEvent {
     Append {
         offset: u64,
         records: Bytes,
+        /// `None` if no later catch-up may resume after them.
+        mark: Option<Mark>,
     },
     Install(Checkpoint),
-    /// Remove the copied records: the index must not find bindings that the state lacks.
+    /// No source answers. Keep the copied records for the next catch-up.
+    Suspend,
+    /// Remove the copied records, which may be of another history.
     Abandon,
 }
 
@@ -118,12 +129,26 @@ impl CatchUp {
             applied: (mark, applied_len),
             mark,
             archive_len: confirmed_len,
+            total_len: 0,
+            is_resumable: false,
+            is_refused: false,
             advanced_at: now,
             step: Step::Waiting { until: now },
             is_appending: false,
             next_sequence: entropy >> 1,
             events: Vec::new(),
         }
+    }
+
+    /// Continues after the records of an earlier catch-up. Call it before the first poll.
+    pub fn resume_copy(&mut self, CopyProgress { mark, archive_len }: CopyProgress) {
+        assert!(archive_len > self.applied.1, "the copy ends at {archive_len}, within the state");
+        (self.mark, self.archive_len) = (Some(mark), archive_len);
+    }
+
+    pub fn get_status(&self) -> CatchUpStatus {
+        let total_len = self.total_len.max(self.archive_len);
+        CatchUpStatus { source: self.source, copied_len: self.archive_len, total_len }
     }
 
     pub fn is_appending(&self) -> bool {
@@ -153,7 +178,9 @@ impl CatchUp {
         if find_attempt(&source).is_some()
             && now > self.advanced_at + if is_empty { NODE_TIMEOUT } else { 2 * STEP_TIMEOUT }
         {
-            return self.events.push(CatchUpEvent::Abandon);
+            let is_kept = !is_empty && !self.is_refused;
+            let event = if is_kept { CatchUpEvent::Suspend } else { CatchUpEvent::Abandon };
+            return self.events.push(event);
         }
         self.source = source;
         self.tried_sources.retain(|tried| *tried != source);
@@ -184,7 +211,9 @@ impl CatchUp {
                 self.step = Step::Waiting { until: now + STATUS_INTERVAL };
                 if let Ok(OperatorReply::Archive(records)) = frame.result {
                     self.is_appending = true;
-                    self.events.push(CatchUpEvent::Append { offset: self.archive_len, records });
+                    let (offset, mark) =
+                        (self.archive_len, self.mark.filter(|_| self.is_resumable));
+                    self.events.push(CatchUpEvent::Append { offset, records, mark });
                 }
                 return;
             }
@@ -202,7 +231,7 @@ impl CatchUp {
         self.is_appending = false;
         match archive_len {
             Some(len) => {
-                (self.archive_len, self.advanced_at) = (len, now);
+                (self.archive_len, self.advanced_at, self.is_refused) = (len, now, false);
                 self.tried_sources = vec![self.source];
             }
             None => self.report_damaged_source(now),
@@ -221,7 +250,12 @@ impl CatchUp {
         };
         let is_later =
             Some(checkpoint.mark) > self.applied.0 && checkpoint.archive_len >= self.archive_len;
-        (checkpoint.contains_base && is_later).then_some(())?;
+        if !(checkpoint.contains_base && is_later) {
+            self.is_refused = true;
+            return None;
+        }
+        self.total_len = checkpoint.archive_len;
+        self.is_resumable = has_version_5(&checkpoint);
         let (offset, byte_count) = (self.archive_len, checkpoint.archive_len - self.archive_len);
         tracing::info!(source = %self.source, offset, byte_count, "copying the archive");
         (self.mark, self.advanced_at) = (Some(checkpoint.mark), now);
@@ -246,7 +280,8 @@ impl CatchUp {
         if whole_len > 0 {
             self.is_appending = true;
             let records = attempt.records.split_to(whole_len).freeze();
-            self.events.push(CatchUpEvent::Append { offset: self.archive_len, records });
+            let (offset, mark) = (self.archive_len, self.mark.filter(|_| self.is_resumable));
+            self.events.push(CatchUpEvent::Append { offset, records, mark });
         }
         let mut requests = Vec::new();
         while let Some(request) =
@@ -370,6 +405,32 @@ mod tests {
         }
         catch_up.poll(4 * STEP_TIMEOUT, &peers);
         assert!(matches!(catch_up.take_events()[..], [CatchUpEvent::Abandon]));
+    }
+
+    #[test]
+    fn keeps_a_resumed_copy_unless_a_source_has_another_history() {
+        for is_refused in [false, true] {
+            let (copy, peers) = (create_checkpoint(5, &[]), [Slot(1)]);
+            let mut catch_up = CatchUp::new(START, 0, LEADER, None, 0, 0);
+            catch_up.resume_copy(CopyProgress { mark: copy.mark, archive_len: 40 });
+            catch_up.poll(START, &peers);
+            let [CatchUpEvent::Request { frame, .. }] = &catch_up.take_events()[..] else {
+                panic!("no checkpoint is requested");
+            };
+            assert!(
+                matches!(frame.request, OperatorRequest::GetCheckpoint { base } if base == Some(copy.mark))
+            );
+            if is_refused {
+                let other = Checkpoint { contains_base: false, ..create_checkpoint(9, &[]) };
+                send_reply(&mut catch_up, 0, OperatorReply::Checkpoint(other));
+            }
+            catch_up.poll(3 * STEP_TIMEOUT, &peers);
+            match catch_up.take_events()[..] {
+                [CatchUpEvent::Abandon] => assert!(is_refused),
+                [CatchUpEvent::Suspend] => assert!(!is_refused),
+                ref events => panic!("unexpected {events:?}"),
+            }
+        }
     }
 
     #[test]

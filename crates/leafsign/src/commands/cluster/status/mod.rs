@@ -58,6 +58,8 @@ pub struct ClusterStatus {
     pub suspect_keys: Vec<String>,
     /// Findings that need attention, whatever the state is.
     pub warnings: Vec<String>,
+    /// The replicas that hold the whole history, as the most advanced one counts them.
+    pub full_copy_count: Option<usize>,
     /// `None` until a replica holds a history.
     pub cluster_version: Option<u32>,
     /// That of the replicas' latest data.
@@ -175,6 +177,7 @@ impl ClusterStatus {
             advice,
             missing_nodes,
             warnings,
+            full_copy_count: statuses.first().and_then(|it| Some(it.full_copies.0.as_ref()?.len())),
             cluster_version: statuses
                 .iter()
                 .map(|status| status.cluster_version)
@@ -275,6 +278,8 @@ pub(super) mod tests {
             unindexed_archive_offset: Default::default(),
             archive_verification: Default::default(),
             lost_ranges: Default::default(),
+            catch_up: Default::default(),
+            full_copies: Default::default(),
             placeholder_ranges: Default::default(),
             accepted_loss_len: Default::default(),
             unretired_stores: Default::default(),

@@ -3,7 +3,9 @@
 use std::fmt;
 
 use leafsign_protocol::Slot;
-use leafsign_protocol::operator::{KeyBuildStatus, NodeVersion, ReplicaStatus, Role, StoreStatus};
+use leafsign_protocol::operator::{
+    CatchUpStatus, KeyBuildStatus, NodeVersion, ReplicaStatus, Role, StoreStatus,
+};
 use leafsign_protocol::signer::Readiness;
 
 use super::{ClusterStatus, SignerRow, State};
@@ -61,6 +63,9 @@ impl fmt::Display for ClusterStatus {
                 write!(formatter, "\n{} is creating key {name}: {percent_built}%", status.id.slot)?;
             }
         }
+        if let Some(count) = self.full_copy_count {
+            write!(formatter, "\nfull copies of the history: {count} of {}", self.replicas.len())?;
+        }
         if let Some(version) = self.cluster_version {
             write!(formatter, "\ncluster version: {version}")?;
         }
@@ -98,12 +103,20 @@ fn describe_replica(status: &ReplicaStatus) -> String {
         true => String::new(),
         false => format!(", does not hear {}", missing.join(" or ")),
     };
+    let catch_up = status.catch_up.0.map_or(String::new(), describe_catch_up);
     let NodeVersion { release, max_cluster_version } = &status.version;
     format!(
-        "{role}, {readiness}, {log}{missing}, release {} (cluster version {} of {max_cluster_version})",
+        "{role}, {readiness}, {log}{catch_up}{missing}, release {} (cluster version {} of {max_cluster_version})",
         release.escape_debug(),
         status.cluster_version
     )
+}
+
+fn describe_catch_up(CatchUpStatus { source, copied_len, total_len }: CatchUpStatus) -> String {
+    match (u128::from(copied_len) * 100).checked_div(total_len.into()) {
+        Some(percent) => format!(", copying from {source}: {percent}% of {total_len} bytes"),
+        None => format!(", copying from {source}"),
+    }
 }
 
 fn describe_store(store: &StoreStatus) -> String {
