@@ -52,11 +52,17 @@ impl Archive {
             "prefix_len {prefix_len} exceeds {flushed_len}"
         );
         let previous = self.reader.get_installed_hashes();
+        // A placeholder can cover blocks that lacked only their previous hashes.
+        let is_replaced = previous.as_ref().is_some_and(|it| it.hashes != hashes);
         let is_index_verified =
             previous.is_some_and(|it| it.hashes == hashes && it.is_index_verified);
         let installed = InstalledHashes { hashes, is_accepted, is_index_verified };
         catalog.segments.set_installed_hashes(Some(installed));
         catalog.checksums.remove_prefix(prefix_len);
+        if is_replaced {
+            catalog.segments.remove_overlays(0..prefix_len);
+            catalog.record_repair();
+        }
         Ok(())
     }
 }

@@ -436,7 +436,7 @@ impl Segments {
     }
 
     /// Removes the overlays that overlap `range`.
-    fn remove_overlays(&self, range: Range<u64>) {
+    pub fn remove_overlays(&self, range: Range<u64>) {
         let mut overlays = self.overlays.write();
         while let Some((&start, overlay)) = overlays.range(..range.end).next_back()
             && start + overlay.len() as u64 > range.start

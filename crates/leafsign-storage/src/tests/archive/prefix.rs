@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::damage::scrub_once;
 use super::misplacement::{count_matches, write_stream};
+use super::placeholders::insert_placeholders;
 use super::*;
 use crate::{BlockHashes, IndexCheck, IndexCheckStep, SearchFilter, compute_block_hash};
 
@@ -554,4 +555,17 @@ fn keeps_listing_a_damaged_record_of_an_accepted_prefix_after_a_peer_s_equal_cop
     let blocks = reader.read_block_copy(reader.get_block_layout(PREFIX_LEN), RECORD_LEN).unwrap();
     reader.repair(0, &blocks).unwrap();
     assert_eq!(reader.list_damage().unwrap(), [RECORD_LEN].into());
+}
+
+#[test]
+fn loses_only_the_damaged_record_once_its_block_is_accepted() {
+    let mut replica = Replica::new(1 << 20);
+    replica.archive.install_hashes(replica.compute_hashes(), false).unwrap();
+    replica.write_bytes(3 * RECORD_LEN + 20, &[0xff]);
+    insert_placeholders(&replica.archive);
+    assert!(is_corrupt(find_number(&replica.archive, NUMBERS.start + 2)));
+    replica.archive.install_hashes(replica.compute_hashes(), true).unwrap();
+    insert_placeholders(&replica.archive);
+    let is_lost = |number: &u64| find_number(&replica.archive, *number).is_err();
+    assert_eq!(Vec::from_iter(NUMBERS.filter(is_lost)), [NUMBERS.start + 3]);
 }
