@@ -137,14 +137,32 @@ impl LedgerState {
             ensure(is_valid && self.header.has_version_5(), CheckFailure::WrongBinding)?;
             return Ok(Some(replaced_leaf));
         }
-        let PartialLookup { lookup, unknown_offset } = result?;
+        let PartialLookup { lookup, unknown_offset } = match (result, &item.verdict) {
+            (Err(StorageError::DamagedRecord { offset, .. }), Verdict::Rebind(_))
+                if records.is_lost(offset) =>
+            {
+                PartialLookup { lookup: Lookup::Unbound, unknown_offset: Some(offset) }
+            }
+            // The verification that corrects the index starts only after these entries.
+            (Err(StorageError::DamagedRecord { offset, .. }), Verdict::Bind(_))
+                if self.is_misplaced_before_prefix_end(offset, records) =>
+            {
+                return Ok(None);
+            }
+            (result, _) => result?,
+        };
         match (&item.verdict, lookup, unknown_offset) {
             (Verdict::Bind(_), Lookup::Unbound, _) => Ok(None),
             // A replay can find a misplaced copy of the binding that it appends. Any other binding's
             // leaf is spent, so `spend_leaf` refuses this verdict.
             (Verdict::Bind(leaf), Lookup::Bound { leaf: found }, _) if *leaf == found => Ok(None),
             (Verdict::Rebind(_), Lookup::Unbound | Lookup::Unusable { .. }, Some(offset)) => {
-                Err(records.report_lost_record(offset).into())
+                // The replaced leaf only selects a counter, so any leaf of its kind gives the same state.
+                let key = self.get_key(item.key_index);
+                match (key.faulty_leaves.iter().next(), key.voided_leaves.iter().next()) {
+                    (Some(leaves), None) | (None, Some(leaves)) => Ok(Some(leaves.start)),
+                    _ => Err(records.report_lost_record(offset).into()),
+                }
             }
             (Verdict::Rebind(_), Lookup::Unusable { leaf }, None) => Ok(Some(leaf)),
             _ if is_mutant!(TrustsDecisions) => Ok(None),

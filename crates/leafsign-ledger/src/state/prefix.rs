@@ -51,6 +51,17 @@ impl LedgerState {
             && !leafsign_protocol::is_mutant!(TrustsUnverifiedPrefix)
     }
 
+    /// Returns whether the prefix still grows, and the record at `offset`, at which a lookup has failed,
+    /// is valid. It then contradicts an index or a checksum, either of which can be the wrong one.
+    pub(super) fn is_misplaced_before_prefix_end(
+        &self,
+        offset: u64,
+        records: &Records<'_>,
+    ) -> bool {
+        !self.has_anchors()
+            && matches!(records, Records::Archive(archive) if archive.create_reader().is_unanchored(offset))
+    }
+
     /// Only an operator replaces an anchor.
     pub fn can_anchor_prefix(&self, anchoring: &PrefixAnchoring) -> bool {
         anchoring.replaced == self.prefix_anchor

@@ -591,6 +591,16 @@ fn replays_the_rebind_of_a_lost_binding() {
     });
 }
 
+/// That entry does not name the replaced leaf, and no peer has a later checkpoint.
+#[test]
+fn replays_the_rebind_of_a_lost_binding_at_version_4() {
+    assert_passes(&Settings { first_version: 4, ..create_settings() }, |world| {
+        assert!(try_replay_rebind(world, true)?);
+        assert!(world.list_statuses().all(|status| status.last_refused_index.is_none()));
+        Ok(())
+    });
+}
+
 fn damage_indexes(world: &mut World, slot: Slot) {
     assert!(world.damage_text(slot, "archive-index-tail", "leafsign").unwrap());
     world.damage_text(slot, "archive-index-0", "leafsign").unwrap();
