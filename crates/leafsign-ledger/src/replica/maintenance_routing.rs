@@ -202,6 +202,27 @@ impl Replica {
             })
     }
 
+    /// Returns the offset below which the scrub discards the checksum of a span that no peer supplies.
+    /// Release 0.4.0 would use the copy of such a span without a verification.
+    fn get_unverified_prefix_len(&self) -> u64 {
+        let peer_slots = self.peers.list_answering(self.now.monotonic).map(|peer| peer.get_slot());
+        let verifies_prefix =
+            self.is_version_5_committed() || self.find_common_version() >= Some(5);
+        match verifies_prefix && self.is_group_majority(peer_slots.chain([self.config.slot])) {
+            true => self.get_unanchored_len(),
+            false => 0,
+        }
+    }
+
+    /// Returns the length of the applied records that the prefix's verification covers, or will cover.
+    pub(super) fn get_unanchored_len(&self) -> u64 {
+        match &self.summary.prefix {
+            Some(prefix) => prefix.layout.get_prefix_len(),
+            None if self.summary.header.has_anchors() => 0,
+            None => self.summary.archive_len,
+        }
+    }
+
     pub(super) fn is_ledger_full(&self) -> bool {
         let peers = self.peers.list_statuses(self.now.monotonic).map(|status| status.is_disk_full);
         is_ledger_full(peers.chain([self.disk_monitor.is_full()]), self.get_voter_slots().len())
@@ -227,6 +248,7 @@ impl Replica {
                     byte_count,
                     lost_offsets,
                     unindexed_offset,
+                    self.get_unverified_prefix_len(),
                 )
             }
             Some(ScrubEvent::Repair { generation, cursor, offset, records, is_verified }) => {

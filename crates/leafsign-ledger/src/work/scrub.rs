@@ -22,18 +22,23 @@ impl Applier {
 impl Job {
     /// Verifies about `byte_count` bytes at `cursor`, and examines the reads that have failed.
     /// The records at `lost_offsets`, which no peer has supplied, get placeholders. Only the one at
-    /// `unindexed_offset` gets one whose requests are unknown.
+    /// `unindexed_offset` gets one whose requests are unknown. A misplaced span among them that starts
+    /// below `prefix_len` loses its checksum.
     pub fn scrub_archive(
         generation: u64,
         mut cursor: ScrubCursor,
         byte_count: usize,
         lost_offsets: Vec<u64>,
         unindexed_offset: Option<u64>,
+        prefix_len: u64,
     ) -> Self {
         Self::new(JobQueueKind::Scrub, move |context| {
             let archive = context.get_archive();
             let mut has_new_placeholder = false;
             for &offset in &lost_offsets {
+                if offset < prefix_len {
+                    archive.discard_span_checksum(offset)?;
+                }
                 let result = match Some(offset) == unindexed_offset {
                     true => archive.insert_unknown_placeholders(offset),
                     false => archive.insert_placeholders(offset),

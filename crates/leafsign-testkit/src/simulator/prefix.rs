@@ -85,14 +85,10 @@ impl World {
 
     /// Overwrites one record of the prefix on each of `slots` with another one of its length, or else
     /// with any earlier bytes.
-    ///
-    /// An unverified replica can refuse an entry that replaces a hidden binding of a faulty leaf.
-    /// It then diverges (D4), which only `Fault::AlterState` may cause.
     pub(super) fn misplace_records_in_prefix(&mut self, slots: &[Slot], rebuilds_indexes: bool) {
         let (prefix, ranges) =
             (self.read_prefix(slots[0]), self.list_prefix_records(slots[0], |_| true));
-        let target = self.rng.choice(&ranges).filter(|_| !self.checker.causes.has_faulty_builder);
-        let Some(target) = target else { return };
+        let Some(target) = self.rng.choice(&ranges) else { return };
         let sources =
             ranges.iter().filter(|it| it.len() == target.len() && it.start != target.start);
         let source = self.rng.choice(Vec::from_iter(sources)).filter(|_| self.rng.u8(..4) > 0);

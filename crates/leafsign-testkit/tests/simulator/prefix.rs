@@ -6,7 +6,8 @@ use leafsign_protocol::Slot;
 use leafsign_protocol::mutants::Mutant;
 use leafsign_protocol::operator::{OperatorError, OperatorRequest};
 use leafsign_testkit::simulator::{
-    Answer, Fault, MAIN_KEY, NodeId, Property, Request, Settings, World,
+    Answer, Fault, MAIN_KEY, NodeId, Property, Request, SecondCluster, Settings, World,
+    run_scenario,
 };
 
 use crate::script::*;
@@ -180,5 +181,68 @@ fn defers_requests_until_the_operator_accepts_a_loss() {
         // The final check would retry the lost binding, whose new leaf the operator has accepted.
         world.forget_sign_requests();
         Ok(())
+    });
+}
+
+/// The checksum of the binding's span shows the damage, but not which record is wrong.
+#[test]
+fn restores_from_the_only_disk_although_a_binding_of_it_is_misplaced() {
+    let report = run_scenario(0, create_prefix_settings(), |world| {
+        let (_, prefix) = fill_prefix(world)?;
+        let ranges = world.list_prefix_records(Slot(0), is_binding);
+        world.overwrite_prefix(Slot(0), ranges[20].start as u64, &prefix[ranges[19].clone()]);
+        kill(world, vec![NodeId::Replica(Slot(0))], 100);
+        let others = vec![NodeId::Replica(Slot(1)), NodeId::Replica(Slot(2))];
+        world.inject_fault(Fault::EraseDisks(others));
+        world.forget_sign_requests();
+        world.wait_for_recovery()
+    });
+    assert_eq!(report.violation, None);
+    assert!(report.counters.contains_key("restored_prefixes"), "{report:?}");
+}
+
+/// The replaced replicas' last reports reach the restored ones, whose prefix is shorter.
+#[test]
+fn logs_no_anchor_from_the_reports_of_a_replaced_history() {
+    let settings = Settings { max_latency_ms: 70, ..create_prefix_settings() };
+    assert_passes(&settings, |world| {
+        fill_prefix(world)?;
+        assert!(world.run_until(10_000, World::are_archives_verified)?);
+        let (backup, store_set, duration_ms) = (0, 2, FAULT_DURATION_MS);
+        let cluster = SecondCluster { backup, store_set, duration_ms, replaces_originals: true };
+        world.inject_fault(Fault::RunSecondCluster(cluster));
+        world.operate_copies(true);
+        wait_for_seal(world)?;
+        world.recover_restored(world.create_generation_request())?.expect("the generation starts");
+        world.wait_for_recovery()
+    });
+}
+
+/// The index has listed a misplaced copy of that binding, which a repair has replaced since.
+#[test]
+fn replays_a_binding_that_the_index_lists_at_the_offset_of_another() {
+    let mut settings = create_prefix_settings();
+    settings.timing.checkpoint_interval_ms = 60_000;
+    assert_passes(&settings, |world| {
+        let requests = Vec::from_iter((0..400).map(|_| world.create_sign_request(MAIN_KEY)));
+        assert_signed(world, &requests[..399])?;
+        take_backup(world)?;
+        assert_signed(world, &requests[399..])?;
+        world.run_for(200)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        world.finish_prefix()?;
+        let (slot, node) = (Slot(2), NodeId::Replica(Slot(2)));
+        let (prefix, ranges) =
+            (world.read_prefix(slot), world.list_prefix_records(slot, is_binding));
+        let offset = ranges[110].start as u64;
+        isolate(world, vec![node], 1000);
+        world.inject_fault(Fault::RestoreDisks { nodes: vec![node], snapshot: 0 });
+        world.overwrite_prefix(slot, offset, &prefix[ranges[399].clone()]);
+        world.rebuild_archive_indexes(slot);
+        world.run_for(500)?;
+        world.overwrite_prefix(slot, offset, &prefix[ranges[110].clone()]);
+        kill(world, vec![node], 100);
+        world.run_for(1000)?;
+        assert_repaired(world, &requests[105..115], &prefix)
     });
 }
