@@ -23,7 +23,9 @@ impl Replica {
             self.decline_all(actions);
             let (now, entropy) = (self.now.monotonic, self.draw_random());
             let (mark, archive_len) = (self.summary.mark, self.summary.archive_len);
-            let confirmed_len = self.checkpoints.get_confirmed_archive_len();
+            // The source's records without anchors can be misplaced, so a difference shows no divergence.
+            let confirmed_len =
+                self.checkpoints.get_confirmed_archive_len().max(self.get_unanchored_len());
             let mut catch_up = CatchUp::new(now, entropy, leader, mark, confirmed_len, archive_len);
             self.summary.copy.take().into_iter().for_each(|copy| catch_up.resume_copy(copy));
             self.enter_phase(Phase::CatchingUp(Box::new(catch_up)));

@@ -246,3 +246,28 @@ fn replays_a_binding_that_the_index_lists_at_the_offset_of_another() {
         assert_repaired(world, &requests[105..115], &prefix)
     });
 }
+
+/// The receiver holds the record beyond its confirmed checkpoint, and so compares it with the source's.
+#[test]
+fn keeps_its_disk_if_the_source_of_a_catch_up_has_a_misplaced_binding() {
+    let mut settings = Settings { log_retention_len: 0, ..create_prefix_settings() };
+    settings.timing.checkpoint_interval_ms = 60_000;
+    assert_counted("catch_ups", &settings, |world| {
+        keep_signing(world, 1000)?;
+        let slots = rank_slots(world);
+        isolate(world, vec![NodeId::Replica(slots[2])], 8000);
+        world.run_for(2000)?;
+        sign(world, MAIN_KEY)?;
+        take_backup(world)?;
+        for &slot in &slots[..2] {
+            world.misplace_binding(slot, 3).unwrap();
+            world.rebuild_archive_indexes(slot);
+            world.run_for(1500)?;
+        }
+        world.run_for(6000)?;
+        assert_eq!(world.list_exit_errors(), []);
+        world.finish_prefix()?;
+        world.forget_sign_requests();
+        Ok(())
+    });
+}
