@@ -19,6 +19,7 @@
 //! - [`leases`]: The promises hold for any decision of the leader, and for cloned signers.
 //! - [`cold_start`]: Every answer to `recover` that trusts the stores.
 //! - [`witnesses`]: No frame from before a clock gap lets a replica campaign.
+//! - [`partial_copies`]: A voter without the old history gives no request a second leaf. It is not built yet.
 //! - [`kept_history`]: Which entries of its log a restore keeps.
 //! - [`skip_cost`]: A restore skips a bounded number of leaves.
 
@@ -34,6 +35,7 @@ pub mod liveness;
 pub mod log;
 pub mod member_restores;
 pub mod migration;
+pub mod partial_copies;
 mod protocol;
 pub mod records;
 pub mod regions;

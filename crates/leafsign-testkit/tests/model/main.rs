@@ -14,6 +14,7 @@ mod liveness;
 mod member_restores;
 mod members;
 mod migration;
+mod partial_copies;
 mod records;
 mod regions;
 mod skip_cost;
