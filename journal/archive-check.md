@@ -62,4 +62,4 @@ This review is model-made. It compared the storage's `misplacement.rs` and the s
 | Lost certificates, offsets, indexes and rebinds | As strict or stricter. The bodies that moved to cluster version 4 are unchanged. |
 | `signs_no_misplaced_summary_*`, `certifies_no_misplaced_summary`, `misplaced_leaf_hashes_*`, `answers_retries_after_each_replica_has_overwritten_*` | **Weaker.** They now run on anchored records. `keys_decide_between_the_copies_of_a_tree` covers unanchored trees, but certifies no new one. `certifies_no_misplaced_summary_beside_a_damaged_record` has no replacement. |
 | The exemption `RetryChanged.AcceptedLoss` | Wider than the promise: it excuses a request whose first binding is outside the accepted ranges. It excuses no reused leaf. |
-| The narrowed fault `MisplaceRecords` | It hid the replay's bug above. It takes later records again, and the 460 fixed seeds pass. It is still off after a faulty builder. |
+| The narrowed fault `MisplaceRecords` | It hid the replay's bug above. It takes later records again, and the 460 fixed seeds pass. It was still off after a faulty builder, [until the fresh seeds](fresh-seeds-0.5.0.md#misplaced-records-after-a-faulty-builder). |

@@ -1,13 +1,56 @@
 # Fresh simulator seeds after the generations
 
-The 100,000 seeds from 300000000 ran on commit 40b0a547, except the 5,000 from 300060000, which ran on b0945751. None reported a reused leaf or a wrong answer.
+## The seeds from 300000000
+
+These 100,000 ran on commit 40b0a547, except the 5,000 from 300060000, which ran on b0945751. None reported a reused leaf or a wrong answer.
 
 **One run never ended.** A restore asked a replica for records beyond the end of its archive, and `scan_records` looped on empty reads. Release 0.4.0 has the same loop.
-The scan now fails there (`finds_no_placeholder_after_the_end_of_the_archive`), and those 5,000 seeds then finished. The simulator has no timeout per seed; a debugger found the loop.
+The scan now fails there (`finds_no_placeholder_after_the_end_of_the_archive`). A debugger found the loop; each seed now has a timeout, which reports it as `Termination`.
 
-**25 seeds failed the check of progress,** against 10 of 100,000 for [release 0.4.0](release-0.4.0.md#simulator). They are not diagnosed. Several end with a damaged record, or with a detached replica after a restore.
+**25 seeds failed the check of progress,** against 10 of 100,000 for [release 0.4.0](release-0.4.0.md#simulator). They had nine causes.
+All 25 pass on 40b0a547 with these changes applied, and each test of a product fix fails without it.
 
-| expected remedy | seeds |
+| seeds | cause | change | test |
+|---|---|---|---|
+| 300028948, 300053376, 300057921, 300064130, 300069586, 300092553 | A restart truncates the archive to its confirmed checkpoint, and removed the run that crosses it. The tail index was of a later checkpoint, and started after that run. So a damaged record there had no index, and stopped its keys. | The run's first part, up to four segments, becomes the tail index before the removal. | `keeps_the_request_of_a_lost_binding_after_a_restart_from_the_previous_checkpoint` |
+| 300019498, 300079777 | Such a later tail index made a placeholder end beyond the archive, where it never parsed. | The index is cut at the flushed length. | `ends_the_placeholder_of_the_last_blob_at_the_checkpoint` |
+| 300063323 | A misplaced record started a few bytes into a damaged one, too early for a placeholder. | The search for the next record starts after the shortest placeholder. | `passes_a_misplaced_record_that_leaves_no_room_for_a_placeholder` |
+| 300074195 | The leader's placeholder also covered the intact records between two unreadable blocks. It could not certify their tree, and its peers, which read them, reported no loss. | That search fills unreadable sectors with zeros. | `keeps_an_intact_blob_between_two_unreadable_sectors` |
+| 300019163, 300035099, 300047591, 300074039, 300078731, 300088451, 300098171 | The only disk of a restore had a misplaced record without an anchor. Its span lacked its checksum, so the replica neither served nor indexed it, and no placeholder fits an unknown record. | See [below](#a-span-that-no-peer-has). | `restores_from_the_only_disk_although_a_binding_of_it_is_misplaced` |
+| 300051752, 300055010 | Every replica had lost a faulty builder's leaf hashes, but not its root. The seed does not give that root, so each request spent a leaf without a signature. | The tree is skipped if such a subtree has an unspent leaf. | `skips_a_faulty_tree_whose_leaf_hashes_no_replica_has` |
+| 300004823 | After a restore of older data, the replaced replicas' last reports were a majority for the digest of their own, longer prefix. That anchor was logged, and needed an acceptance. | A report counts only from the same epoch, or with a mark that the log contains. | `logs_no_anchor_from_the_reports_of_a_replaced_history` |
+| 300059862 | A move began before the previous one had filled its last store, and retired one record. Neither set then allowed a restore, although every store was intact. | The unfilled store inherits while most are filled, and only a minority is retired. | `restores_on_a_set_with_a_placeholder_and_one_retired_record` |
+| 300014847, 300035018, 300041646, 300052476 | The operator dropped a later generation, and went on with the earlier one. One replica's log or head had an entry of the later one. | See [below](#a-replica-of-a-later-generation). | `replica_with_a_head_of_a_later_generation_does_not_follow_the_replaced_one` |
+
+The first row looked like a gap in the simulated operator, who accepts a loss only after damage to an index. That condition was right: the product had deleted the index itself.
+
+### A span that no peer has
+
+| option | why not |
 |---|---|
-| `NoOperator` | 300004823, 300019498, 300028948, 300041646, 300052476, 300053376, 300057921, 300069586, 300074039, 300092553, 300098171 |
-| `Restore` | 300014847, 300019163, 300035018, 300035099, 300047591, 300051752, 300055010, 300059862, 300063323, 300064130, 300074195, 300078731, 300079777, 300088451 |
+| Always serve unverified spans | A replica that copies one makes a majority of wrong copies, although a peer has the right one. |
+| A placeholder for the span | It loses up to 1 MiB of intact records, and the prefix can then never pass its verification. |
+| **Discard the checksum, once every peer has failed to supply the span** | |
+
+The replica is then where it would be after the loss of `archive-checksums`: the [verification](archive-verification.md) finds the record, and nothing is answered from the prefix until then.
+It needs a majority that answers, and either cluster version 5 or every replica on this release, since release 0.4.0 would use its copy unverified.
+
+### A replica of a later generation
+
+The refusal to follow is right, so here the simulator's expectation was wrong. A head got such an entry in three ways: a move took a store that still had it, a restored disk named the later generation's store, or the second cluster wrote to the old head before it had read its own.
+
+The replica could replace that head, as it does after an interrupted claim. But a later generation that still runs would then lose a vote to the cluster that it has replaced.
+The status now names the generation instead of promising a rejoin, and the simulated operator [starts the next one](simulator-exemptions.md#what-the-operator-may-do).
+
+## Misplaced records after a faulty builder
+
+The fault `MisplaceRecords` was off after a faulty builder. With it on, 6,000 seeds from 390000000 ran with an unanchored prefix and 40% faulty tree jobs each, on f5658c4a with the span's fix. Seven failed.
+
+| seeds | cause | change | test |
+|---|---|---|---|
+| 390001913, 390002430, 390003763, 390003956 | A `Rebind` of cluster version 4 waited for a lost record, and no peer had a later checkpoint. | The replaced leaf only selects a counter, so the entry applies if the key has only faulty or only void leaves. | `replays_the_rebind_of_a_lost_binding_at_version_4` |
+| 390000769 | The index listed a misplaced copy of a logged binding, and the bytes were repaired since. The replay waited for a repair, but only the verification after it corrects an index. | Before the prefix ends, the check of a `Bind` passes a valid record that its index or checksum contradicts. | `replays_a_binding_that_the_index_lists_at_the_offset_of_another` |
+| 390003562 | A placeholder outlived the block hashes that had caused it, so only one peer could read a tree. | New hashes remove the prefix's overlays. | `loses_only_the_damaged_blob_once_its_block_is_accepted` |
+| 390005774 | A catch-up compared the source's misplaced record with the receiver's intact one, and the receiver quarantined its disk. | A copy starts after the receiver's records without anchors. | `keeps_its_disk_if_the_source_of_a_catch_up_has_a_misplaced_binding` |
+
+A key with both faulty and void leaves still waits at such a `Rebind`, and copies a peer's checkpoint if one exists. The simulator creates no void leaf, so no test reaches that catch-up any more.

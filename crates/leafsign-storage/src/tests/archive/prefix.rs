@@ -557,15 +557,24 @@ fn keeps_listing_a_damaged_record_of_an_accepted_prefix_after_a_peer_s_equal_cop
     assert_eq!(reader.list_damage().unwrap(), [RECORD_LEN].into());
 }
 
+/// No index lists a blob, so one placeholder covers all three.
 #[test]
-fn loses_only_the_damaged_record_once_its_block_is_accepted() {
-    let mut replica = Replica::new(1 << 20);
-    replica.archive.install_hashes(replica.compute_hashes(), false).unwrap();
-    replica.write_bytes(3 * RECORD_LEN + 20, &[0xff]);
-    insert_placeholders(&replica.archive);
-    assert!(is_corrupt(find_number(&replica.archive, NUMBERS.start + 2)));
-    replica.archive.install_hashes(replica.compute_hashes(), true).unwrap();
-    insert_placeholders(&replica.archive);
-    let is_lost = |number: &u64| find_number(&replica.archive, *number).is_err();
-    assert_eq!(Vec::from_iter(NUMBERS.filter(is_lost)), [NUMBERS.start + 3]);
+fn loses_only_the_damaged_blob_once_its_block_is_accepted() {
+    let disk = MemoryFileSystem::new();
+    let mut archive = open_archive(&disk, 0).unwrap();
+    let offsets = [1, 2, 3].map(|byte| archive.append_blob(1, &[byte; 50]).unwrap());
+    let (len, reader) = (fill_archive(&mut archive, 0..0), archive.create_reader());
+    let compute_hashes = || {
+        let layout = reader.get_block_layout(len);
+        let hash = compute_block_hash(0, &reader.read_block_copy(layout, 0).unwrap());
+        BlockHashes::from_bytes(layout, hash.to_vec().into()).unwrap()
+    };
+    archive.install_hashes(compute_hashes(), false).unwrap();
+    assert!(disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + offsets[2] + 20)));
+    insert_placeholders(&archive);
+    assert!(archive.read_blob(offsets[1]).is_err());
+    archive.install_hashes(compute_hashes(), true).unwrap();
+    insert_placeholders(&archive);
+    assert_eq!(archive.read_blob(offsets[1]).unwrap(), [2; 50]);
+    assert!(reader.is_placeholder(offsets[2]));
 }
