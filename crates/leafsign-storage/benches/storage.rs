@@ -16,8 +16,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use clap::Parser;
 use leafsign_storage::{
-    Archive, Attribution, BindingRecord, FileSystem, OsFileSystem, RaftLog, SearchFilter,
-    StorageOptions,
+    Archive, Attribution, BindingRecord, FileSystem, OsFileSystem, PlannedLookup, RaftLog,
+    SearchFilter, StorageOptions,
 };
 
 use report::{BATCH_ITEM_COUNT, COLUMNS, compute_percentiles_ms, format_row, read_rss_mb};
@@ -52,7 +52,7 @@ struct Args {
     /// Meanwhile, append and sync a Raft log record of this many bytes every millisecond.
     #[arg(long)]
     log_record_len: Option<usize>,
-    /// Bindings per call of `prefetch_bindings`; 0 for no call.
+    /// Bindings per call of `prepare_lookups`; 0 for no call.
     #[arg(long, default_value_t = 256)]
     prefetch_len: usize,
     /// Parent of the temporary data directory.
@@ -108,18 +108,20 @@ fn main() -> Result<()> {
     let measure = |name: &str, operation: &dyn Fn(u64) -> Result<()>| {
         measure_cold(name, directory.path(), || operation(fastrand::u64(..binding_count)))
     };
-    measure("retry", &|number| check_retry(&archive, number))?;
-    for (name, reads_ahead) in [("500 retries, in turn", false), ("500 retries", true)] {
-        measure(name, &|_| check_retries(&archive, binding_count, reads_ahead))?;
+    for (name, is_prepared) in [("500 retries, in turn", false), ("500 retries", true)] {
+        measure_cold(name, directory.path(), || {
+            check_retries(&mut archive, binding_count, is_prepared)
+        })?;
     }
+    measure("retry", &|number| check_retry(&archive, number))?;
     for (name, create_filter) in SEARCHES {
         measure(name, &|number| check_search(&archive, &create_filter(create_binding(number))))?;
     }
     measure_warm_retries(&archive, binding_count)?;
     for _ in 0..2 {
-        (0..KEY_COUNT).for_each(|number| archive.retire_key(create_binding(number).key_id));
+        archive.review_filters((0..KEY_COUNT).map(|number| create_binding(number).key_id))?;
+        archive.wait_for_indexes()?;
     }
-    archive.wait_for_indexes()?;
     report_memory("all keys retired", &archive)?;
     measure("retry on a retired key", &|number| check_retry(&archive, number))
 }
@@ -176,17 +178,20 @@ fn check_retry(archive: &Archive, number: u64) -> Result<()> {
 }
 
 /// Looks up as many random requests as one submission of a signer holds.
-fn check_retries(archive: &Archive, binding_count: u64, reads_ahead: bool) -> Result<()> {
+fn check_retries(archive: &mut Archive, binding_count: u64, is_prepared: bool) -> Result<()> {
     let numbers = Vec::from_iter((0..500).map(|_| fastrand::u64(..binding_count)));
     let bindings = Vec::from_iter(numbers.iter().map(|&number| create_binding(number)));
-    archive.prefetch_bindings(bindings.iter().map(|b| (b.team_id, b.key_id, &*b.request_id)));
-    if reads_ahead {
-        archive.read_bindings_ahead();
+    if is_prepared {
+        archive.prepare_lookups(bindings.iter().map(plan_lookup))?;
     }
     numbers.into_iter().try_for_each(|number| check_retry(archive, number))
 }
 
-fn measure_cold(name: &str, directory: &Path, operation: impl Fn() -> Result<()>) -> Result<()> {
+fn measure_cold(
+    name: &str,
+    directory: &Path,
+    mut operation: impl FnMut() -> Result<()>,
+) -> Result<()> {
     let mut latencies = Vec::new();
     for _ in 0..COLD_SAMPLE_COUNT {
         evict_files(directory)?;
@@ -243,10 +248,15 @@ fn fill_archive(archive: &mut Archive, args: &Args, directory: &Path) -> Result<
     Ok(args.row_count * batches_per_row * BATCH_ITEM_COUNT)
 }
 
+fn plan_lookup(binding: &BindingRecord) -> PlannedLookup<&str> {
+    let BindingRecord { team_id, key_id, .. } = *binding;
+    PlannedLookup { team_id, key_id, request_id: &binding.request_id, is_deferrable: false }
+}
+
 fn apply_batch(archive: &mut Archive, batch: &[BindingRecord], prefetch_len: usize) -> Result<()> {
     for group in batch.chunks(prefetch_len.max(1)) {
         if prefetch_len > 0 {
-            archive.prefetch_bindings(group.iter().map(|b| (b.team_id, b.key_id, &*b.request_id)));
+            archive.prepare_lookups(group.iter().map(plan_lookup))?;
         }
         for binding in group {
             let found =

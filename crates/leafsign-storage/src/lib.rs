@@ -19,9 +19,9 @@ pub use archive::SyntheticHistory;
 pub use archive::{
     Archive, ArchiveReader, Attribution, BindingRecord, BlockHash, BlockHashes, BlockLayout,
     EVENT_BLOB_KIND, HistoryHash, IndexCheck, IndexCheckStep, InstalledHashes, LostRequests,
-    MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN, Record, ScrubCursor, SearchFilter, compute_block_hash,
-    get_whole_records_len, has_placeholder, is_placeholder_frame, parse_records_at, skip_records,
-    verify_received_records,
+    MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN, PlannedLookup, Record, ScrubCursor, SearchFilter,
+    compute_block_hash, get_whole_records_len, has_placeholder, is_placeholder_frame,
+    parse_records_at, skip_records, verify_received_records,
 };
 pub use document::{
     decode_document, encode_document, get_final_name, is_document_damaged, read_document,
@@ -46,6 +46,32 @@ pub struct StorageOptions {
     pub thread_count: usize,
     /// Fresh randomness. It keys a new archive index and salts a new Raft log.
     pub hash_seed: [u8; 16],
+    pub index: IndexOptions,
+}
+
+/// Settings of the archive's request index. Only tests lower any but `max_filter_len`.
+#[derive(Clone, Copy, Debug)]
+pub struct IndexOptions {
+    /// Bytes of memory for the filters. A lookup without a filter reads the disk.
+    pub max_filter_len: u64,
+    /// The chunks of a *full* run, a power of 4. It bounds the duration, the temporary disk space and
+    /// the temporary memory of one merge.
+    pub max_run_chunk_count: u64,
+    /// The bindings from which the partitions are split. A merge holds up to 8 bytes of memory for each.
+    pub max_partition_entry_count: u64,
+    /// The appender does not wait for the old retries of a team that has more reads than this.
+    pub max_awaited_read_count: usize,
+}
+
+impl Default for IndexOptions {
+    fn default() -> Self {
+        Self {
+            max_filter_len: 5 << 30,
+            max_run_chunk_count: 4096,
+            max_partition_entry_count: 1 << 26,
+            max_awaited_read_count: 16,
+        }
+    }
 }
 
 impl Default for StorageOptions {
@@ -55,6 +81,7 @@ impl Default for StorageOptions {
             archive_segment_len: 32 << 20,
             thread_count: 1,
             hash_seed: [0; 16],
+            index: IndexOptions::default(),
         }
     }
 }

@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::fs::File;
 use std::ops::ControlFlow;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use leafsign_ledger::disk::{read_checkpoint, write_checkpoint};
@@ -18,6 +21,7 @@ use leafsign_storage::{
 use crate::cluster::{Cluster, Node, wait_until};
 
 const BINDINGS_PER_YEAR: f64 = 4.5e9;
+const EVICTION_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The age to simulate, and how much of its index to write.
 #[derive(Clone, Debug, clap::Args)]
@@ -34,6 +38,12 @@ pub struct AgeOptions {
     /// The busiest keys so far, which get all their requests before the others get any
     #[arg(long, default_value_t = 0)]
     pub full_key_count: usize,
+    /// Write only the indexes that release 0.4.0 has
+    #[arg(long = "without-partitions", action = clap::ArgAction::SetFalse)]
+    pub has_partitions: bool,
+    /// Give each replica its own copy of the indexes, so that they share no page cache
+    #[arg(long = "copy-indexes")]
+    pub copies_indexes: bool,
 }
 
 /// What [`age_data_directories`] has written. Its `Display` says what is synthetic.
@@ -78,6 +88,46 @@ pub fn age_cluster(cluster: &Cluster, options: &AgeOptions) -> Result<AgeReport>
     Ok(report)
 }
 
+/// Removes the replicas' synced files whose names start with `prefix` from the page cache.
+pub fn evict_files(cluster: &Cluster, prefix: &str) -> Result<()> {
+    list_files(cluster, prefix)?.iter().try_for_each(evict_file)
+}
+
+/// Runs `run` while the files of [`evict_files`] are evicted ten times a second, as if they were far
+/// larger than the memory.
+pub fn run_with_cold_files<T>(
+    cluster: &Cluster,
+    prefix: &str,
+    run: impl FnOnce() -> T,
+) -> Result<T> {
+    let (files, (sender, receiver)) = (list_files(cluster, prefix)?, mpsc::channel::<()>());
+    let evictor = std::thread::spawn(move || {
+        while receiver.recv_timeout(EVICTION_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            files.iter().try_for_each(evict_file)?;
+        }
+        anyhow::Ok(())
+    });
+    evict_files(cluster, prefix)?;
+    let result = run();
+    drop(sender);
+    evictor.join().expect("the evictor does not panic").map(|()| result)
+}
+
+fn list_files(cluster: &Cluster, prefix: &str) -> Result<Vec<File>> {
+    let mut files = Vec::new();
+    for node in &cluster.ledgers {
+        let entries = std::fs::read_dir(&node.data_dir)?.flatten();
+        let entries = entries.filter(|it| it.file_name().to_string_lossy().starts_with(prefix));
+        // A merge can remove a file meanwhile.
+        files.extend(entries.flat_map(|entry| File::open(entry.path())));
+    }
+    Ok(files)
+}
+
+fn evict_file(file: &File) -> Result<()> {
+    Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?)
+}
+
 /// Ages the first of `directories`, and gives the others hard links to its immutable files.
 /// All must have the same checkpoint.
 pub fn age_data_directories(directories: &[PathBuf], options: &AgeOptions) -> Result<AgeReport> {
@@ -100,15 +150,16 @@ pub fn age_data_directories(directories: &[PathBuf], options: &AgeOptions) -> Re
     let history = SyntheticHistory {
         archive_len: archive.len() + simulated_binding_count * options.bytes_per_binding,
         binding_counts: distribute_bindings(&real_counts, simulated_binding_count, options),
+        has_partitions: options.has_partitions,
     };
     let archive = archive.append_synthetic_history(&history)?;
     let archive_len = archive.len();
     let last_segment = Archive::format_segment_name((archive_len - 1) / archive.get_segment_len());
     drop(archive);
     for directory in &directories[1..] {
-        link_archive(&directories[0], directory, &last_segment)?;
+        link_archive(&directories[0], directory, &last_segment, options.copies_indexes)?;
     }
-    rustix::fs::syncfs(std::fs::File::open(&directories[0])?)?;
+    rustix::fs::syncfs(File::open(&directories[0])?)?;
     let checkpoint = Checkpoint { archive_len, ..checkpoint };
     file_systems.iter().try_for_each(|it| write_checkpoint(&**it, Some(&checkpoint)))?;
     let names = list_archive_files(&directories[0])?;
@@ -134,9 +185,9 @@ impl fmt::Display for AgeReport {
 Real: the first {real_binding_count} bindings and their retries, the count and the format of all files, and the audit chain.
 Synthetic:
 - The later records are blobs of zeros in sparse files. They have no span checksums, and reading them needs no disk.
-- The filters have {indexed_count} random requests, which no run's table lists. Reading those tables is too cheap.
+- The filters and partitions have {indexed_count} random requests, which no run's table lists. Reading those tables is too cheap.
 - The state has no spent leaves, trees or log entries of that age.
-- The replicas share their immutable files as hard links, and so their hash key and their page cache."
+- The replicas share their hash key and their full segments, and their index files unless those are copied."
         )
     }
 }
@@ -173,13 +224,18 @@ fn distribute_bindings(
 }
 
 /// Replaces the archive of `target` with that of `source`. It copies the files that a replica changes.
-fn link_archive(source: &Path, target: &Path, last_segment: &str) -> Result<()> {
+fn link_archive(
+    source: &Path,
+    target: &Path,
+    last_segment: &str,
+    copies_indexes: bool,
+) -> Result<()> {
     for name in list_archive_files(target)? {
         std::fs::remove_file(target.join(name))?;
     }
     for name in list_archive_files(source)? {
         let is_full_segment = Archive::parse_segment_name(&name).is_some() && name != last_segment;
-        match is_full_segment || Archive::is_index_file(&name) {
+        match is_full_segment || Archive::is_index_file(&name) && !copies_indexes {
             true => std::fs::hard_link(source.join(&name), target.join(&name))?,
             false => _ = std::fs::copy(source.join(&name), target.join(&name))?,
         }

@@ -8,6 +8,7 @@
 //! - After the acceptance, every check ignores the range. So a replica that still has its records
 //!   accepts the same verdicts as one that lacks them.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -19,7 +20,7 @@ use super::LedgerState;
 use super::check::{ApplyError, CheckFailure, ensure};
 use super::decision::{SignItem, Verdict};
 use super::records::Records;
-use crate::storage::StorageError;
+use crate::storage::{Archive, PlannedLookup, StorageError};
 
 /// What the archive holds for a request ID.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -38,6 +39,8 @@ pub enum Lookup {
     Damaged,
     /// The key has records in a prefix that this replica has not verified yet.
     Unverified,
+    /// The request may be an old retry, whose records are still being read.
+    Deferred,
 }
 
 /// The ranges of the archive whose loss an operator has accepted, in order. No two overlap or touch.
@@ -75,8 +78,25 @@ impl AcceptedLosses {
 }
 
 impl LedgerState {
+    /// Does the probes and the disk reads that the lookups of `items` need. Only that of an item without
+    /// a new leaf can then be [`Lookup::Deferred`]. Returns true only if none has a binding.
+    pub fn prepare_lookups<'a>(
+        &self,
+        items: impl Iterator<Item = &'a SignItem>,
+        archive: &mut Archive,
+    ) -> Result<bool, StorageError> {
+        archive.prepare_lookups(items.flat_map(|item| self.plan_lookups(item)))
+    }
+
     /// Returns the binding of `item`'s request ID, for the leader's verdict or for a reply.
     pub fn look_up(&self, item: &SignItem, records: &Records<'_>) -> Result<Lookup, StorageError> {
+        if let Records::Archive(archive) = records
+            && archive.has_deferred_lookups()
+            && (self.plan_lookups(item))
+                .any(|it| archive.is_lookup_deferred((it.team_id, it.key_id, &it.request_id)))
+        {
+            return Ok(Lookup::Deferred);
+        }
         let accepted_ranges = &self.accepted_losses.0;
         let PartialLookup { lookup, unknown_offset } =
             self.look_up_outside(item, accepted_ranges, records)?;
@@ -185,7 +205,17 @@ impl LedgerState {
         Ok(())
     }
 
-    /// Release 0.1.0 stored a quoted ID with its quotes.
+    fn plan_lookups<'a>(
+        &self,
+        item: &'a SignItem,
+    ) -> impl Iterator<Item = PlannedLookup<Cow<'a, str>>> + use<'a> {
+        let key_id = self.keys.get(item.key_index.0 as usize).map(|key| key.identity.id.0);
+        let (team_id, is_deferrable) = (item.team_id.0, item.verdict.get_new_leaf().is_none());
+        list_request_ids(item).filter_map(move |request_id| {
+            Some(PlannedLookup { team_id, key_id: key_id?, request_id, is_deferrable })
+        })
+    }
+
     fn look_up_outside(
         &self,
         item: &SignItem,
@@ -200,8 +230,8 @@ impl LedgerState {
         let may_hide_binding = |range: &Range<u64>| {
             range.end > key.identity.top_summary_offset && !self.accepted_losses.covers_range(range)
         };
-        let quoted_id = item.is_id_quoted.then(|| quote_request_id(&item.request_id));
-        for request_id in quoted_id.as_deref().into_iter().chain([item.request_id.as_str()]) {
+        for request_id in list_request_ids(item) {
+            let request_id = &*request_id;
             let binding =
                 records.find_binding(item.team_id, key.identity.id, request_id, ignored_ranges)?;
             // The next lookup can follow a repair, and so pass other placeholders.
@@ -226,4 +256,10 @@ impl LedgerState {
         }
         Ok(PartialLookup { lookup, unknown_offset })
     }
+}
+
+/// Yields the IDs under which `item` can be bound. Release 0.1.0 stored a quoted ID with its quotes.
+fn list_request_ids(item: &SignItem) -> impl Iterator<Item = Cow<'_, str>> {
+    let quoted_id = item.is_id_quoted.then(|| quote_request_id(&item.request_id).into());
+    quoted_id.into_iter().chain([item.request_id.as_str().into()])
 }

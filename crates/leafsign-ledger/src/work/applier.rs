@@ -20,14 +20,13 @@ use crate::consensus::Entry;
 use crate::disk::{CopyProgress, read_checkpoint, return_copied_segments};
 use crate::migration::void::BindingScan;
 use crate::state::{
-    Batch, Decision, Effects, LedgerState, Lookup, MICROS_PER_SECOND, Records, SignBatch, SignItem,
-    Verdict,
+    Batch, Decision, Effects, LedgerState, Lookup, MICROS_PER_SECOND, Records, SignBatch, Verdict,
 };
 use crate::storage::{Archive, FileSystem, StorageError};
 use crate::{ReplicaConfig, ReplicaError};
 
-/// Period at which the filters of exhausted keys that are hardly used any more are freed.
-const RETIREMENT_PERIOD_US: u64 = 5 * MICROS_PER_SECOND;
+/// See [`Archive::review_filters`].
+const FILTER_REVIEW_PERIOD_US: u64 = 5 * MICROS_PER_SECOND;
 
 #[derive(Debug)]
 pub enum ApplyTask {
@@ -363,7 +362,8 @@ impl Applier {
     ) -> Result<usize, ReplicaError> {
         assert_eq!(self.archive.len(), self.archive_len, "an entry follows an unfinished copy");
         let mut effects = Effects { replying_slot: Some(self.slot), ..Effects::default() };
-        let get_period = |state: &LedgerState| state.header.clock.elapsed_us / RETIREMENT_PERIOD_US;
+        let get_period =
+            |state: &LedgerState| state.header.clock.elapsed_us / FILTER_REVIEW_PERIOD_US;
         let (first_period, mut applied_count) = (get_period(&self.state), 0);
         for entry in entries {
             let batch = Batch::decode(entry.get_payload(), self.max_version)?;
@@ -389,9 +389,12 @@ impl Applier {
         }
         self.check_state()?;
         self.rates.update(&self.state);
+        if self.state.header.has_version_5() {
+            self.archive.enable_partitions();
+        }
         if get_period(&self.state) != first_period {
             let exhausted = self.state.keys.iter().filter(|key| key.leaves.get_unspent() == 0);
-            exhausted.for_each(|key| self.archive.retire_key(key.identity.id.0));
+            self.archive.review_filters(exhausted.map(|key| key.identity.id.0))?;
         }
         let snapshot = effects.needs_state().then(|| self.take_snapshot());
         outputs.push(Completion::Applied { summary: self.get_summary(), effects, snapshot }.into());
@@ -400,23 +403,28 @@ impl Applier {
 
     /// Reads the records that the bindings of `batch` depend on, while a failure still changes nothing.
     fn check_lookups(&mut self, batch: &Batch) -> Result<(), StorageError> {
-        for decision in &batch.decisions {
-            let Decision::Sign(SignBatch { origin, items, .. }) = decision else { continue };
-            let needs_reply = origin.slot == self.slot;
-            let is_binding = |item: &&SignItem| item.verdict.get_new_leaf().is_some();
-            self.read_items_ahead(items.iter().filter(|item| {
-                is_binding(item) || (needs_reply && matches!(item.verdict, Verdict::Replay))
-            }));
-            for item in items.iter().filter(is_binding) {
-                self.state.read_checked_records(item, &Records::Archive(&mut self.archive))?;
-            }
+        let items = batch.decisions.iter().flat_map(|decision| {
+            let (items, needs_reply) = match decision {
+                Decision::Sign(batch) => (&batch.items[..], batch.origin.slot == self.slot),
+                _ => (&[][..], false),
+            };
+            items.iter().filter(move |item| {
+                item.verdict.get_new_leaf().is_some()
+                    || (needs_reply && matches!(item.verdict, Verdict::Replay))
+            })
+        });
+        if self.state.prepare_lookups(items.clone(), &mut self.archive)? {
+            return Ok(());
         }
-        Ok(())
+        let records = Records::Archive(&mut self.archive);
+        let mut bindings = items.filter(|item| item.verdict.get_new_leaf().is_some());
+        bindings.try_for_each(|item| self.state.read_checked_records(item, &records))
     }
 
     fn look_up(&mut self, batches: &[SignBatch]) -> Result<Vec<Lookup>, StorageError> {
         let items = batches.iter().flat_map(|batch| &batch.items);
-        self.read_items_ahead(items.clone());
+        let authorized = items.clone().filter(|item| !matches!(item.verdict, Verdict::Refuse(_)));
+        self.state.prepare_lookups(authorized, &mut self.archive)?;
         let records = Records::Archive(&mut self.archive);
         let lookups = items.map(|item| match item.verdict {
             Verdict::Refuse(_) => Ok(Lookup::Unbound),
@@ -429,11 +437,6 @@ impl Applier {
             },
         });
         lookups.collect()
-    }
-
-    fn read_items_ahead<'a>(&mut self, items: impl Iterator<Item = &'a SignItem>) {
-        self.state.prefetch_items(items, &Records::Archive(&mut self.archive));
-        self.archive.read_bindings_ahead();
     }
 
     fn start_read(&mut self, read: Read) -> Result<Option<Job>, ReplicaError> {

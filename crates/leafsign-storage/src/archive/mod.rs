@@ -42,6 +42,8 @@ pub use self::block_hashes::{
 use self::checksums::Checksums;
 use self::frame::Anchor;
 pub use self::frame::{HistoryHash, get_whole_records_len};
+pub use self::index::PlannedLookup;
+use self::index::partition::HashRange;
 use self::index::{Catalog, RequestIndex};
 pub use self::index_check::{IndexCheck, IndexCheckStep};
 pub use self::reader::ArchiveReader;
@@ -104,12 +106,12 @@ impl Archive {
         [migration::FILE_NAME, migration::INDEX_FILE_NAME, index::tail::FILE_NAME].contains(&name)
             || [checksums::FILE_NAME, block_hashes::FILE_NAME].contains(&name)
             || segments::parse_file_name(name).is_some()
-            || index::parse_file_name(name).is_some()
+            || Self::is_index_file(name)
     }
 
     /// Returns whether the file `name` is an index, which the records determine.
     pub fn is_index_file(name: &str) -> bool {
-        index::parse_file_name(name).is_some()
+        index::parse_file_name(name).is_some() || HashRange::parse_file_name(name).is_some()
     }
 
     /// Reverses [`Self::format_segment_name`].
@@ -193,23 +195,41 @@ impl Archive {
         self.index.lock().list_unknown_ranges()
     }
 
-    /// Probes the filters for each `(team_id, key_id, request_id)`, with the cache misses
-    /// overlapping. Call it before finding and appending a batch of up to a few thousand bindings.
-    /// It changes no result.
-    pub fn prefetch_bindings<'a>(&self, requests: impl IntoIterator<Item = (u32, u64, &'a str)>) {
-        self.index.lock().prefetch_requests(requests);
+    /// Probes the filters and reads the disk for a batch of `lookups`, with the misses and the reads
+    /// overlapping. Call it before finding and appending up to a few thousand bindings. It changes no result.
+    ///
+    /// Returns true only if none of the requests is bound, and so none of the lookups needs a record.
+    pub fn prepare_lookups<Id: AsRef<str>>(
+        &mut self,
+        lookups: impl IntoIterator<Item = PlannedLookup<Id>>,
+    ) -> Result<bool> {
+        self.reload_stale_index(&mut self.index.lock())?;
+        let index = self.index.get_mut();
+        Ok(index.prepare_lookups(lookups)? && index.is_complete(&self.writer))
     }
 
-    /// Overlaps the disk reads that lookups of the requests of the last
-    /// [`Self::prefetch_bindings`] need.
-    pub fn read_bindings_ahead(&self) {
-        self.index.lock().read_ahead();
+    /// Has no effect, since [`Self::prepare_lookups`] precedes each entry.
+    pub fn prefetch_bindings<'a>(&self, _requests: impl IntoIterator<Item = (u32, u64, &'a str)>) {}
+
+    pub fn has_deferred_lookups(&self) -> bool {
+        self.index.lock().has_deferred()
     }
 
-    /// Call it periodically for a key that binds no more leaves. After a period with few lookups it
-    /// frees the key's filters. Lookups then read the index files, until there are many again.
-    pub fn retire_key(&mut self, key_id: u64) {
-        self.index.get_mut().retire_key(key_id);
+    /// Returns whether the last [`Self::prepare_lookups`] has left the reads of `request` unfinished.
+    /// A lookup is still exact, but would wait for the disk. It is fast after a later preparation.
+    pub fn is_lookup_deferred(&self, request: (u32, u64, &str)) -> bool {
+        self.index.lock().is_deferred(request)
+    }
+
+    /// Gives the filters' memory to the keys with the most lookups, and frees that of idle keys.
+    /// Call it every 5 s. One of `exhausted_keys` counts as idle unless it has many lookups.
+    pub fn review_filters(&mut self, exhausted_keys: impl IntoIterator<Item = u64>) -> Result<()> {
+        self.index.get_mut().review_filters(exhausted_keys)
+    }
+
+    /// Lets the index write partitions, which release 0.4.0 does not know.
+    pub fn enable_partitions(&self) {
+        self.reader.catalog.enable_partitions();
     }
 
     /// Appends up to [`MAX_BLOB_LEN`] bytes and returns the record's offset.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use super::ArchiveReader;
 use super::frame::{ANCHORED_OVERHEAD_LEN, is_anchored_frame};
-use super::index::Placeholder;
 use super::index::terms::ZONE_LEN;
+use super::index::{PartitionScrub, Placeholder};
 use super::record::{
     LostRequests, MAX_BLOB_LEN, Record, encode_placeholder, find_missing_anchor,
     is_placeholder_frame, parse_records_at, verify_received_records,
@@ -22,6 +22,8 @@ pub struct ScrubCursor {
     offset: u64,
     /// While index files are verified: the chunks of the current run, and a position in its file.
     run_position: Option<((u64, u64), u64)>,
+    /// It advances after the last run.
+    partition_position: PartitionScrub,
     /// Passes over the whole archive that this cursor has finished.
     pub pass_count: u64,
 }
@@ -323,7 +325,16 @@ impl ArchiveReader {
     ) -> Result<()> {
         let runs = self.catalog.list_runs();
         let Some(run) = runs.iter().find(|run| run.get_coverage().chunks.end > chunks.0) else {
-            *cursor = ScrubCursor { pass_count: cursor.pass_count + 1, ..ScrubCursor::default() };
+            let (partitions, position) =
+                (self.catalog.get_view().partitions, &mut cursor.partition_position);
+            if !partitions.scrub_partition(
+                &*self.catalog.segments.file_system,
+                position,
+                max_len,
+            )? {
+                *cursor =
+                    ScrubCursor { pass_count: cursor.pass_count + 1, ..ScrubCursor::default() };
+            }
             return Ok(());
         };
         let run_chunks = (run.get_coverage().chunks.start, run.get_coverage().chunks.end);

@@ -1,6 +1,7 @@
 //! Searches for bindings and events through the indexes.
 
 use std::ops::{ControlFlow, Range, RangeInclusive};
+use std::sync::Arc;
 
 use leafsign_protocol::request_id::unquote_request_id;
 
@@ -100,10 +101,14 @@ impl ArchiveReader {
     }
 
     fn run_search(&self, search: &mut Search<'_>) -> Result<()> {
-        for run in self.catalog.list_runs() {
+        let runs = self.catalog.list_runs();
+        for (index, run) in runs.iter().enumerate() {
+            if index.is_multiple_of(MAX_PREFETCH_COUNT) {
+                search.prefetch_runs(&runs[index..runs.len().min(index + MAX_PREFETCH_COUNT)]);
+            }
             let run_end = run.get_coverage().range.end;
             if search.position < run_end && !search.is_finished() {
-                search.search_run(&run)?;
+                search.search_run(run)?;
                 search.skip_to(run_end);
             }
         }
@@ -164,20 +169,41 @@ impl SearchFilter {
 }
 
 impl Search<'_> {
+    /// Overlaps the two reads that each of `runs` needs for a term that few records have.
+    fn prefetch_runs(&self, runs: &[Arc<Run>]) {
+        let Some(Plan { table: table @ (Table::Request | Table::Digest | Table::Leaf), terms }) =
+            &self.plan
+        else {
+            return;
+        };
+        let runs = runs.iter().filter(|run| {
+            !self.is_finished()
+                && self.position < run.get_coverage().range.end
+                && self.may_run_match(run)
+        });
+        runs.clone().for_each(|run| run.prefetch_fences(*table, *terms.start()));
+        // The search meets the same error, and reports it.
+        runs.for_each(|run| _ = run.prefetch_entries(*table, *terms.start()));
+    }
+
+    fn may_run_match(&self, run: &Run) -> bool {
+        let coverage = run.get_coverage();
+        self.filter.overlaps_times(coverage.min_time_ms, coverage.max_time_ms)
+            && self.filter.key_id.is_none_or(|key_id| run.find_key(key_id).is_some())
+    }
+
     fn search_run(&mut self, run: &Run) -> Result<()> {
         self.check_placeholders(run)?;
-        let coverage = run.get_coverage();
-        let key_index = self.filter.key_id.map(|key_id| run.find_key(key_id));
-        if !self.filter.overlaps_times(coverage.min_time_ms, coverage.max_time_ms)
-            || key_index == Some(None)
-        {
+        if !self.may_run_match(run) {
             return Ok(());
         }
         let Some(Plan { table, terms }) = self.plan.clone() else {
             return self.visit_zones(run, |search, zone| search.scan_window(zone, None).map(drop));
         };
         let qualifier = match table {
-            Table::Request => key_index.flatten().map(|index| index as u64),
+            Table::Request => {
+                self.filter.key_id.and_then(|it| run.find_key(it)).map(|index| index as u64)
+            }
             Table::Key => self.filter.team_id.map(u64::from),
             _ => None,
         };

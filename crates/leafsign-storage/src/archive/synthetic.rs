@@ -1,7 +1,7 @@
 //! Extends a real archive to any age on a small disk, for benchmarks. No replica calls it.
 //!
 //! The added records are valid blobs of zeros, in sparse files. The added runs have real zones, and
-//! real filters of random requests, but list no binding in their tables.
+//! real filters of random requests, but list no binding in their tables. The partitions have random requests too.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use super::frame::{ANCHORED_OVERHEAD_LEN, Anchor};
 use super::index::builder::{Builder, MERGE_FAN_IN, RunWriter};
+use super::index::partition::{PartitionEntry, PartitionWriter, compute_key_group};
 use super::index::run::Coverage;
 use super::index::terms::{Entry, HASH_BITS, REMAINDER_BITS, Table};
 use super::record::{BLOB_PREFIX_LEN, MAX_BLOB_LEN, encode_blob};
@@ -18,7 +19,6 @@ use crate::{Archive, Result};
 
 /// No release appends a blob of this kind.
 const FILLER_KIND: u8 = 0;
-const MAX_CHUNKS_PER_RUN: u64 = MERGE_FAN_IN.pow(6);
 const THREAD_COUNT: usize = 4;
 
 /// The history that [`Archive::append_synthetic_history`] adds.
@@ -27,6 +27,8 @@ pub struct SyntheticHistory {
     pub archive_len: u64,
     /// The random requests that the indexes get, by key ID. They are spread evenly over the runs.
     pub binding_counts: BTreeMap<u64, u64>,
+    /// Otherwise the indexes are those that release 0.4.0 has.
+    pub has_partitions: bool,
 }
 
 /// Identical blobs, of which a whole number fills a chunk.
@@ -57,10 +59,11 @@ impl Archive {
             hasher: catalog.get_hasher(),
             is_cancelled: &AtomicBool::new(false),
         };
-        let ranges = split_chunks(first_number..end_number);
+        let max_chunk_count = options.index.max_run_chunk_count;
+        let ranges = split_chunks(first_number..end_number, max_chunk_count);
         // A merge with the real runs would drop random requests, since no table lists them.
         let merged_end = (0..).map(|level| MERGE_FAN_IN.pow(level));
-        let merged_end = merged_end.take_while(|it| *it <= end_number.min(MAX_CHUNKS_PER_RUN));
+        let merged_end = merged_end.take_while(|it| *it <= end_number.min(max_chunk_count));
         let merged_end = merged_end.last().unwrap_or(1);
         let first_filled = first_number.next_multiple_of(merged_end).min(end_number);
         filler.write_records(&catalog.segments, &(first_number..end_number))?;
@@ -79,7 +82,49 @@ impl Archive {
         let file_system = catalog.segments.file_system.clone();
         let mut archive = Self::open(file_system, &options, filler.locate_chunk(end_number))?;
         archive.wait_for_indexes()?;
+        if history.has_partitions {
+            archive.write_partitions(start, history)?;
+            let (file_system, len) = (catalog.segments.file_system.clone(), archive.len());
+            drop(archive);
+            archive = Self::open(file_system, &options, len)?;
+            archive.enable_partitions();
+            archive.wait_for_indexes()?;
+        }
         Ok(archive)
+    }
+
+    /// Writes partitions of random requests for the full runs from `real_len` on. Ordinary merges add the others.
+    fn write_partitions(&self, real_len: u64, history: &SyntheticHistory) -> Result<()> {
+        let (catalog, set) = (&self.reader.catalog, self.reader.catalog.get_view().partitions);
+        let real_count =
+            set.full_runs.partition_point(|it| it.get_coverage().range.start < real_len);
+        let run_indexes = real_count..set.full_runs.len();
+        let mut run_ids = Vec::from_iter(set.full_runs.iter().map(|run| run.id));
+        run_ids[..real_count].fill(0);
+        let counts = history
+            .binding_counts
+            .keys()
+            .map(|it| (compute_key_group(*it), set.count_bindings(*it)));
+        let counts = BTreeMap::from_iter(counts);
+        let ranges = Vec::from_iter(set.list_ranges().filter(|_| !run_indexes.is_empty()));
+        run_in_parallel(&ranges, |range| {
+            let file_system = catalog.segments.file_system.clone();
+            let mut writer = PartitionWriter::create(file_system, *range, run_ids.clone())?;
+            let (start, last) = range.get_fingerprints().into_inner();
+            let mut rng = fastrand::Rng::with_seed(range.number);
+            for (key_group, count) in &counts {
+                for fingerprint in
+                    generate_sorted(&mut rng.fork(), start..last + 1, count >> range.depth)
+                {
+                    let run_index = rng.usize(run_indexes.clone());
+                    writer.append_entry(PartitionEntry {
+                        sort_key: key_group | fingerprint,
+                        run_index,
+                    })?;
+                }
+            }
+            writer.finish().map(drop)
+        })
     }
 
     /// Appends blobs until every record has a run.
@@ -181,11 +226,11 @@ fn encode_header(offset: u64, blob: &[u8]) -> [u8; BLOB_PREFIX_LEN] {
 }
 
 /// Returns the longest aligned ranges that fill `chunks`, as merges leave them.
-fn split_chunks(mut chunks: Range<u64>) -> Vec<Range<u64>> {
+fn split_chunks(mut chunks: Range<u64>, max_count: u64) -> Vec<Range<u64>> {
     Vec::from_iter(std::iter::from_fn(|| {
         let Range { start, end } = chunks;
         let counts = (0..).map(|level| MERGE_FAN_IN.pow(level)).take_while(|count| {
-            *count <= MAX_CHUNKS_PER_RUN && start.is_multiple_of(*count) && start + count <= end
+            *count <= max_count && start.is_multiple_of(*count) && start + count <= end
         });
         chunks.start += counts.last()?;
         Some(start..chunks.start)

@@ -16,7 +16,7 @@ use super::run_file::RunFileWriter;
 use super::table::{TableCursor, TableLayout, TableWriter};
 use super::terms::{
     END_TERM, Entry, TABLE_COUNT, Table, TermHasher, WINDOW_LEN, ZONE_LEN, compute_id_term,
-    compute_leaf_term,
+    compute_leaf_term, mix_bits,
 };
 use crate::archive::checksums::Checksums;
 use crate::archive::record::{BindingRecord, Record};
@@ -56,6 +56,7 @@ pub struct RunWriter<'a> {
     pub filters: Vec<FilterBuffer>,
     binding_counts: BTreeMap<u64, u64>,
     coverage: Coverage,
+    requests_hash: u64,
 }
 
 impl Builder<'_> {
@@ -68,7 +69,7 @@ impl Builder<'_> {
         let (mut parts, part_len) = (Vec::new(), chunk_count.div_ceil(MERGE_FAN_IN));
         for first in chunks.clone().step_by(part_len as usize) {
             let part = self.build_run(first..chunks.end.min(first + part_len), start)?;
-            part.filters.iter().for_each(|filter| *filter.lock() = None);
+            part.filters.write().clear();
             start = part.get_coverage().range.end;
             parts.push(Arc::new(part));
         }
@@ -117,6 +118,18 @@ impl Builder<'_> {
             })?;
         }
         writer.finish(runs.iter().flat_map(|run| run.footer.placeholders.0.clone()).collect())
+    }
+
+    #[inline]
+    pub fn check_cancellation(&self) -> Result<()> {
+        match self.is_cancelled.load(Ordering::Relaxed) {
+            true => Err(StorageError::from_io(
+                "finish",
+                "an archive index",
+                io::ErrorKind::Interrupted.into(),
+            )),
+            false => Ok(()),
+        }
     }
 
     fn build_chunk_run(&self, chunks: Range<u64>, start: u64) -> Result<Run> {
@@ -233,7 +246,15 @@ impl<'a> RunWriter<'a> {
         let name = format_file_name(&coverage.chunks);
         let output = RunFileWriter::create(builder.segments.file_system.clone(), &name)?;
         let filters = binding_counts.values().copied().map(FilterBuffer::new).collect();
-        Ok(Self { builder, output, tables: Default::default(), filters, binding_counts, coverage })
+        Ok(Self {
+            builder,
+            output,
+            tables: Default::default(),
+            filters,
+            binding_counts,
+            coverage,
+            requests_hash: 0,
+        })
     }
 
     pub fn write_table(
@@ -243,12 +264,11 @@ impl<'a> RunWriter<'a> {
     ) -> Result<()> {
         let mut writer = TableWriter::new(&mut self.output);
         while let Some(entry) = read_entry()? {
-            if self.builder.is_cancelled.load(Ordering::Relaxed) {
-                let cause = io::ErrorKind::Interrupted.into();
-                return Err(StorageError::from_io("finish", "an archive index", cause));
-            }
+            self.builder.check_cancellation()?;
             if table == Table::Request {
                 self.filters[entry.qualifier as usize].insert_term(entry.term);
+                let hash = [entry.offset, entry.qualifier].into_iter().fold(entry.term, mix_bits);
+                self.requests_hash = self.requests_hash.wrapping_add(hash);
             }
             writer.append_entry(entry)?;
         }
@@ -257,12 +277,12 @@ impl<'a> RunWriter<'a> {
     }
 
     pub fn finish(mut self, placeholders: Vec<Placeholder>) -> Result<Run> {
-        let (mut keys, mut filters) = (Vec::new(), Vec::new());
+        let (mut keys, mut filters) = (Vec::new(), HashMap::default());
         for ((key_id, binding_count), buffer) in self.binding_counts.into_iter().zip(self.filters) {
             let filter = buffer.finish();
             let filter_position = self.output.append_bytes(filter.as_bytes())?;
             keys.push(KeySummary { key_id, binding_count, filter_position });
-            filters.push(Some(filter).into());
+            filters.insert(key_id, filter);
         }
         let hash_key = self.builder.hasher.get_key();
         let footer = Footer {
@@ -271,9 +291,11 @@ impl<'a> RunWriter<'a> {
             tables: self.tables,
             keys,
             placeholders: Appended(placeholders),
+            requests_hash: Appended(self.requests_hash),
         };
-        let file = self.output.finish(&leafsign_protocol::encode(&footer))?;
-        Ok(Run { file, footer, filters })
+        let footer_bytes = leafsign_protocol::encode(&footer);
+        let run = Run::new(self.output.finish(&footer_bytes)?, footer, &footer_bytes);
+        Ok(Run { filters: filters.into(), ..run })
     }
 }
 

@@ -10,20 +10,20 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::builder::{Builder, MERGE_FAN_IN};
-use super::filter::Filter;
+use super::filter_budget::{FilterBudget, KeyUsage};
+use super::filters::Filters;
+use super::partition::{HashRange, Partition};
+use super::partition_set::PartitionSet;
 use super::run::Run;
 use super::tail::TailWriter;
 use super::terms::{Table, TermHasher, ZONE_LEN};
+use super::view::IndexView;
 use crate::archive::checksums::Checksums;
 use crate::archive::segments::Segments;
-use crate::{Result, StorageError};
+use crate::{IndexOptions, Result, StorageError, StorageOptions};
 
-/// Bounds the duration, the temporary disk space and the temporary memory of one merge.
-const MAX_CHUNKS_PER_RUN: u64 = MERGE_FAN_IN.pow(6);
 /// Closed chunks without a run, above which a copy or a rebuild waits.
 const MAX_PENDING_CHUNK_COUNT: u64 = 4;
-/// The filter of this many bindings is read about as fast as one page of a table.
-const MAX_INLINE_LOAD_COUNT: u64 = 32 << 10;
 
 pub struct Catalog {
     pub segments: Arc<Segments>,
@@ -31,35 +31,57 @@ pub struct Catalog {
     /// The lowest offset from which the appender must index the records again.
     pub(super) stale_offset: Mutex<Option<u64>>,
     pub tail_writer: TailWriter,
+    pub(super) filters: Filters,
+    /// Whether this archive may write partitions.
+    writes_partitions: AtomicBool,
     state: Mutex<State>,
     state_changed: Condvar,
-    /// Counts the changes of `State::runs`.
+    /// Counts the changes of [`Self::get_view`].
     version: AtomicU64,
     is_stopping: AtomicBool,
 }
 
-/// The tasks that a thread takes. A long merge never delays the other two kinds.
+/// The tasks that a thread takes. A long merge never delays the other kinds.
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub enum TaskKind {
     IndexChunk,
     /// Also rebuilds damaged runs.
     Merge,
-    /// Also frees what the appender has discarded.
+    /// Also reviews the filters, and frees what the appender has discarded.
     LoadFilter,
+    MergePartition,
+    BuildKeyFilter,
+}
+
+impl TaskKind {
+    /// In the order in which they run without workers.
+    const ALL: [Self; 5] = [
+        Self::Merge,
+        Self::IndexChunk,
+        Self::MergePartition,
+        Self::LoadFilter,
+        Self::BuildKeyFilter,
+    ];
 }
 
 #[derive(Default)]
 struct State {
     hash_key: [u8; 16],
     has_workers: bool,
+    options: IndexOptions,
     /// They cover a prefix of the archive, in order.
     runs: Vec<Arc<Run>>,
+    partitions: Arc<PartitionSet>,
+    /// See [`IndexView::content_version`].
+    content_version: u64,
     /// Chunks that are complete and flushed.
     closed_chunk_count: u64,
     /// The first record of each zone after `runs`.
     zone_starts: BTreeSet<u64>,
-    /// Keys whose filters stay loaded.
-    active_keys: BTreeSet<u64>,
+    /// What the next review of the filters needs, if one is due.
+    key_usage: Option<KeyUsage>,
+    /// Keys that wait for a new key filter.
+    unfiltered_keys: BTreeSet<u64>,
     /// Keys with a filter that is waiting to be loaded.
     loading_keys: BTreeSet<u64>,
     /// The chunks of the running tasks.
@@ -80,7 +102,10 @@ struct State {
 enum Task {
     Build { chunks: Range<u64>, start: u64 },
     Merge { chunks: Range<u64>, runs: Vec<Arc<Run>> },
+    MergePartition(HashRange),
     LoadFilters { key_id: u64 },
+    BuildKeyFilter { key_id: u64 },
+    ReviewFilters(KeyUsage),
     Free(#[expect(dead_code, reason = "it is only dropped")] Box<dyn Send>),
 }
 
@@ -91,6 +116,8 @@ impl Catalog {
             checksums,
             stale_offset: Mutex::default(),
             tail_writer: TailWriter::default(),
+            filters: Filters::default(),
+            writes_partitions: AtomicBool::new(false),
             state: Mutex::default(),
             state_changed: Condvar::new(),
             version: AtomicU64::new(0),
@@ -98,20 +125,32 @@ impl Catalog {
         }
     }
 
-    /// Replaces the state with the runs on disk; `new_hash_key` applies if there is none.
+    /// Replaces the state with the runs on disk; `options.hash_seed` applies if there is none.
     /// No task may be running.
-    pub fn load_runs(&self, new_hash_key: [u8; 16], has_workers: bool) -> Result<()> {
+    pub fn load_runs(&self, options: &StorageOptions) -> Result<()> {
         if self.segments.get_flushed_len() == 0 {
             self.tail_writer.remove_file(&*self.segments.file_system)?;
         }
         let runs = Vec::from_iter(
             Run::open_all(&self.segments, &self.tail_writer)?.into_iter().map(Arc::new),
         );
-        let hash_key = runs.first().map_or(new_hash_key, |run| run.footer.hash_key);
+        let hash_key = runs.first().map_or(options.hash_seed, |run| run.footer.hash_key);
         let checkpoint_lens = [self.segments.get_flushed_len(); 2];
         let free_bytes = self.segments.file_system.get_free_bytes()?;
-        *self.state.lock() =
-            State { hash_key, has_workers, runs, checkpoint_lens, free_bytes, ..State::default() };
+        let (has_workers, options) = (options.thread_count > 1, options.index);
+        let partitions = PartitionSet::open(&*self.segments.file_system, &runs, &options)?.into();
+        *self.filters.budget.lock() = FilterBudget::new(options.max_filter_len);
+        self.filters.key_filters.write().clear();
+        *self.state.lock() = State {
+            hash_key,
+            has_workers,
+            options,
+            runs,
+            partitions,
+            checkpoint_lens,
+            free_bytes,
+            ..State::default()
+        };
         self.version.fetch_add(1, Ordering::Release);
         self.is_stopping.store(false, Ordering::Relaxed);
         Ok(())
@@ -127,6 +166,17 @@ impl Catalog {
 
     pub fn list_runs(&self) -> Vec<Arc<Run>> {
         self.state.lock().runs.clone()
+    }
+
+    pub fn get_view(&self) -> IndexView {
+        let state = self.state.lock();
+        IndexView::new(state.runs.clone(), state.partitions.clone(), state.content_version)
+    }
+
+    pub fn enable_partitions(&self) {
+        if !self.writes_partitions.swap(true, Ordering::Relaxed) {
+            self.notify_workers();
+        }
     }
 
     /// Returns the start of a record, such that no record starts between `offset` and it.
@@ -209,53 +259,25 @@ impl Catalog {
         });
     }
 
-    /// Returns the filter of `key_id` in `run`, and keeps the key's filters in memory from now on.
-    /// Returns `None` while a worker loads it.
-    pub fn load_filter(&self, run: &Run, key_index: usize) -> Result<Option<Filter>> {
-        if let Some(filter) = &*run.filters[key_index].lock() {
-            return Ok(Some(filter.clone()));
-        }
-        let key = run.footer.keys[key_index];
+    /// Makes a worker load the filters of `key_id`. Returns false if there is no worker.
+    pub(super) fn request_filters(&self, key_id: u64) -> bool {
         let mut state = self.state.lock();
-        state.active_keys.insert(key.key_id);
-        if state.has_workers && key.binding_count > MAX_INLINE_LOAD_COUNT {
-            if state.loading_keys.insert(key.key_id) {
-                self.state_changed.notify_all();
-            }
-            return Ok(None);
+        if state.has_workers && state.loading_keys.insert(key_id) {
+            self.state_changed.notify_all();
         }
-        drop(state);
-        let filter = run.read_filter(key_index)?;
-        *run.filters[key_index].lock() = Some(filter.clone());
-        Ok(Some(filter))
+        state.has_workers
     }
 
-    pub fn is_key_active(&self, key_id: u64) -> bool {
-        self.state.lock().active_keys.contains(&key_id)
-    }
-
-    pub fn unload_filters(&self, key_id: u64) {
-        let mut state = self.state.lock();
-        state.active_keys.remove(&key_id);
-        let take_filter = |run: &Arc<Run>| run.filters[run.find_key(key_id)?].lock().take();
-        let filters = Vec::from_iter(state.runs.iter().filter_map(take_filter));
-        drop(state);
-        self.discard_value(filters);
-    }
-
-    pub fn get_filter_len(&self) -> u64 {
-        let runs = self.list_runs();
-        let filters = runs.iter().flat_map(|run| &run.filters);
-        filters.filter_map(|filter| Some(filter.lock().as_ref()?.as_bytes().len() as u64)).sum()
+    /// Replaces a review that has not started.
+    pub(super) fn request_review(&self, usage: KeyUsage) {
+        self.update_state(|state| state.key_usage = Some(usage));
     }
 
     /// Runs the available tasks, unless workers do. Fails if any task has had an I/O error.
     pub fn run_inline_tasks(&self) -> Result<()> {
         let mut state = self.state.lock();
         while !state.has_workers
-            && [TaskKind::Merge, TaskKind::IndexChunk]
-                .into_iter()
-                .any(|kind| self.run_next_task(&mut state, kind))
+            && TaskKind::ALL.into_iter().any(|kind| self.run_next_task(&mut state, kind))
         {}
         state.failure.as_ref().map_or(Ok(()), |failure| {
             let cause = io::Error::other(failure.clone());
@@ -289,10 +311,19 @@ impl Catalog {
         self.state_changed.wait_while(&mut self.state.lock(), |state| {
             let has_task = state.running_task_count > 0
                 || state.find_chunk_task().or_else(|| state.find_merge_task()).is_some()
+                || self.find_partition_task(state).is_some()
                 || !state.loading_keys.is_empty()
+                || !state.unfiltered_keys.is_empty()
+                || state.key_usage.is_some()
                 || !state.garbage.is_empty();
             has_task && state.has_workers && state.failure.is_none()
         });
+    }
+
+    /// Wakes the workers for the damaged runs. Returns false if they cannot rebuild those by themselves.
+    pub(super) fn start_rebuilds(&self) -> bool {
+        self.notify_workers();
+        self.state.lock().can_progress()
     }
 
     /// Returns once the damaged runs are rebuilt. Fails if that needs a damaged record.
@@ -317,9 +348,36 @@ impl Catalog {
         self.state_changed.notify_all();
     }
 
+    fn take_task(&self, state: &mut State, kind: TaskKind) -> Option<Task> {
+        match kind {
+            _ if state.failure.is_some() => None,
+            TaskKind::IndexChunk => state.find_chunk_task(),
+            TaskKind::Merge => state.find_merge_task(),
+            TaskKind::MergePartition => self.find_partition_task(state),
+            TaskKind::LoadFilter => (state.garbage.pop_front().map(Task::Free))
+                .or_else(|| state.key_usage.take().map(Task::ReviewFilters))
+                .or_else(|| Some(Task::LoadFilters { key_id: state.loading_keys.pop_first()? })),
+            TaskKind::BuildKeyFilter => {
+                Some(Task::BuildKeyFilter { key_id: state.unfiltered_keys.pop_first()? })
+            }
+        }
+    }
+
+    /// Only one thread takes these, so no range needs to be marked as busy.
+    fn find_partition_task(&self, state: &State) -> Option<Task> {
+        if !self.writes_partitions.load(Ordering::Relaxed)
+            || state.partitions.full_runs.iter().any(|run| run.file.is_damaged())
+        {
+            return None;
+        }
+        let (range, needed_len) = state.partitions.find_outdated_range()?;
+        // A skipped merge only slows lookups; a full disk stops the replica.
+        (needed_len <= state.free_bytes / 2).then_some(Task::MergePartition(range))
+    }
+
     /// Runs one task with `state` unlocked. Returns false if there is none.
     fn run_next_task(&self, state: &mut MutexGuard<'_, State>, kind: TaskKind) -> bool {
-        let Some(task) = state.take_task(kind) else { return false };
+        let Some(task) = self.take_task(state, kind) else { return false };
         let chunks = match &task {
             Task::Build { chunks, .. } | Task::Merge { chunks, .. } => Some(chunks.clone()),
             _ => None,
@@ -354,32 +412,65 @@ impl Catalog {
         match task {
             Task::Build { chunks, start } => self.install_run(builder.build_run(chunks, start)?),
             Task::Merge { runs, .. } => self.install_run(builder.merge_runs(&runs)?),
-            Task::LoadFilters { key_id } => {
-                for run in self.list_runs() {
-                    let index = run.find_key(key_id);
-                    if let Some(index) = index.filter(|&index| run.filters[index].lock().is_none())
-                    {
-                        let filter = run.read_filter(index)?;
-                        if self.state.lock().active_keys.contains(&key_id) {
-                            *run.filters[index].lock() = Some(filter);
-                        }
-                    }
-                }
+            Task::MergePartition(range) => {
+                self.install_partition(builder.merge_partition(&self.get_view().partitions, range)?)
+            }
+            Task::LoadFilters { key_id } => self.load_run_filters(key_id),
+            Task::BuildKeyFilter { key_id } => self.replace_key_filter(&builder, key_id),
+            Task::ReviewFilters(usage) => {
+                let max_len = self.state.lock().options.max_filter_len;
+                let key_ids = self.review_filters(usage, max_len);
+                self.update_state(|state| state.unfiltered_keys = key_ids.into_iter().collect());
                 Ok(())
             }
             Task::Free(_) => Ok(()),
         }
     }
 
+    fn replace_key_filter(&self, builder: &Builder<'_>, key_id: u64) -> Result<()> {
+        let view = self.get_view();
+        // A review during the previous build has requested it again.
+        let covered_len = self.filters.find_key_filter(key_id).map_or(0, |it| it.covered_len);
+        if covered_len >= view.partitions.get_covered_len() {
+            return Ok(());
+        }
+        // The budget has no room for both.
+        let old_filter = self.filters.key_filters.write().remove(&key_id);
+        drop(old_filter);
+        let filter = Arc::new(builder.build_key_filter(&view.partitions, key_id)?);
+        let state = self.state.lock();
+        if state.content_version == view.content_version {
+            self.filters.key_filters.write().insert(key_id, filter);
+        }
+        Ok(())
+    }
+
+    /// Makes `partition` apply to its range, and removes the file of a wider one that is no longer used.
+    fn install_partition(&self, partition: Partition) -> Result<()> {
+        let mut state = self.state.lock();
+        let old_set = state.partitions.clone();
+        Arc::make_mut(&mut state.partitions).insert_partition(partition);
+        let new_set = state.partitions.clone();
+        self.version.fetch_add(1, Ordering::Release);
+        drop(state);
+        let used_ranges = BTreeSet::from_iter(new_set.list_partitions().map(|it| it.range));
+        let mut unused = old_set.list_partitions().filter(|it| !used_ranges.contains(&it.range));
+        unused.try_for_each(|it| self.segments.file_system.remove_file(&it.file.name))
+    }
+
     /// Puts `run` in the place of the runs that it covers, and removes their files.
     fn install_run(&self, run: Run) -> Result<()> {
+        self.filters.remove_ungranted(&run);
         let (run, mut state) = (Arc::new(run), self.state.lock());
-        let _inactive_filters: Vec<_> = (run.footer.keys.iter().zip(&run.filters))
-            .filter(|(key, _)| !state.active_keys.contains(&key.key_id))
-            .map(|(_, filter)| filter.lock().take())
-            .collect();
         let indices = state.locate_runs(&run.get_coverage().chunks);
         let replaced = Vec::from_iter(state.runs.splice(indices, [run.clone()]));
+        if matches!(&replaced[..], [rebuilt] if rebuilt.id != run.id) {
+            state.content_version += 1;
+            self.filters.key_filters.write().clear();
+        }
+        if let Some(partitions) = state.partitions.with_runs(&state.runs, &state.options) {
+            state.partitions = partitions.into();
+        }
         state.zone_starts = state.zone_starts.split_off(&run.get_coverage().range.end);
         self.version.fetch_add(1, Ordering::Release);
         drop(state);
@@ -414,16 +505,6 @@ impl State {
         unavailable.all(|other| other.end <= chunks.start || chunks.end <= other.start)
     }
 
-    fn take_task(&mut self, kind: TaskKind) -> Option<Task> {
-        match kind {
-            _ if self.failure.is_some() => None,
-            TaskKind::IndexChunk => self.find_chunk_task(),
-            TaskKind::Merge => self.find_merge_task(),
-            TaskKind::LoadFilter => (self.garbage.pop_front().map(Task::Free))
-                .or_else(|| Some(Task::LoadFilters { key_id: self.loading_keys.pop_first()? })),
-        }
-    }
-
     fn find_chunk_task(&self) -> Option<Task> {
         let (number, start) = self.get_indexed_end();
         let chunks = number..number + 1;
@@ -447,7 +528,7 @@ impl State {
             let mut lens = self.checkpoint_lens.iter().chain([&self.copy_start]);
             // A truncation within the first run discards all the inputs too.
             let kept_range = first.range.end..last.range.end;
-            chunk_count <= MAX_CHUNKS_PER_RUN
+            chunk_count <= self.options.max_run_chunk_count
                 && first.chunks.start % chunk_count == 0
                 && last.chunks.end == first.chunks.start + chunk_count
                 && !lens.any(|len| kept_range.contains(len))

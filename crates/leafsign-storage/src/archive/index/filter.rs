@@ -37,6 +37,11 @@ pub struct FilterBuffer {
 }
 
 impl Filter {
+    /// Returns the bytes of a filter with `term_count` terms.
+    pub fn compute_len(term_count: u64) -> usize {
+        (count_groups(term_count) + 1) * HEADER_LEN + 2 * (term_count as usize + LANE_COUNT)
+    }
+
     pub fn as_bytes(&self) -> &[u8] {
         &self.bytes
     }
@@ -106,11 +111,9 @@ impl FilterBuffer {
     /// Allocates the zeroed bytes of a filter with `term_count` terms.
     pub fn new(term_count: u64) -> Self {
         assert!(term_count < 1 << 31, "term_count {term_count} exceeds 31 bits");
-        let group_count = (term_count as usize).div_ceil(MEAN_TERMS_PER_GROUP).max(1);
-        let len = (group_count + 1) * HEADER_LEN + 2 * (term_count as usize + LANE_COUNT);
         Self {
-            bytes: ZeroedBytes::new(len),
-            group_count,
+            bytes: ZeroedBytes::new(Filter::compute_len(term_count)),
+            group_count: count_groups(term_count),
             inserted_count: 0,
             started_group_count: 0,
         }
@@ -156,6 +159,10 @@ impl FilterBuffer {
             self.started_group_count += 1;
         }
     }
+}
+
+fn count_groups(term_count: u64) -> usize {
+    (term_count as usize).div_ceil(MEAN_TERMS_PER_GROUP).max(1)
 }
 
 /// Loads each byte into the CPU cache. No load depends on another.

@@ -2,27 +2,48 @@
 //!
 //! The records form chunks: each ends with the first record that takes it to 8 MiB.
 //! The requests of the newest chunks are in memtables. A background thread then writes the chunk's
-//! indexes as a run, and others merge runs. A run has one filter per key, so a new request almost
-//! never needs the disk. Every candidate is compared with its record, so answers are exact.
+//! indexes as a run, and others merge runs. A run has one filter per key. The requests of the full runs
+//! are also in partitions by hash, so a lookup takes about ten probes or one read at any age
+//! (journal/request-partitions.md). Every candidate is compared with its record, so answers are exact.
+//!
+//! | module | job |
+//! |---|---|
+//! | `memtable`, `recent`, `offset_cache`, `tail` | the latest requests |
+//! | `run`, `run_file`, `table`, `filter`, `builder` | the runs |
+//! | `partition`, `partition_set`, `partition_merge`, `key_filter` | the partitions |
+//! | `filter_budget`, `filters` | which filters are in memory |
+//! | `catalog`, `view` | the files in use, and the background tasks |
+//! | `prepare`, `read_pool`, `read_ahead`, `wait_limit`, `result_cache` | the reads before a batch of lookups |
+//! | `lookup`, `placeholders` | one exact lookup |
 
 pub(super) mod builder;
 mod catalog;
 mod filter;
+mod filter_budget;
+mod filters;
+mod key_filter;
+mod lookup;
 mod memory;
 mod memtable;
 mod offset_cache;
+pub(super) mod partition;
+mod partition_merge;
+mod partition_set;
 mod placeholders;
+mod prepare;
 mod read_ahead;
+mod read_pool;
 mod recent;
+mod result_cache;
 pub(super) mod run;
 mod run_file;
 mod table;
 pub mod tail;
 pub mod terms;
+mod view;
+mod wait_limit;
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
-use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -31,52 +52,58 @@ use foldhash::HashMap;
 
 pub use self::catalog::Catalog;
 use self::catalog::TaskKind;
-use self::filter::Filter;
+use self::filter_budget::KeyUsage;
+use self::lookup::LastLookup;
 use self::memtable::Memtable;
 use self::offset_cache::OffsetCache;
-use self::placeholders::{PlaceholderIndex, read_repaired_binding};
+pub use self::partition_set::PartitionScrub;
+use self::placeholders::PlaceholderIndex;
+pub use self::prepare::PlannedLookup;
+use self::prepare::RetryReads;
+use self::read_pool::ReadPool;
 use self::recent::{CHUNKS_PER_GENERATION, RecentFilter};
+use self::result_cache::ResultCache;
 pub use self::run::{Run, parse_file_name, remove_other_files};
 pub use self::tail::TailIndex;
-use self::terms::{END_TERM, Request, Table, TermHasher, ZONE_LEN, mix_bits};
+use self::terms::{Request, TermHasher, ZONE_LEN, mix_bits};
+use self::view::IndexView;
 pub use super::record::Placeholder;
 use super::record::{BindingRecord, Record, parse_records_at};
-use super::segments::PLACEHOLDER_DETAIL;
 use super::writer::{Writer, start_thread};
 use crate::{Result, StorageError, StorageOptions};
 
-const WORKERS: [(&str, TaskKind); 4] = [
+const WORKERS: [(&str, TaskKind); 6] = [
     ("archive-index", TaskKind::IndexChunk),
     // With two, small merges go on during a large one.
     ("archive-merge", TaskKind::Merge),
     ("archive-merge", TaskKind::Merge),
     ("archive-filter", TaskKind::LoadFilter),
+    ("archive-part", TaskKind::MergePartition),
+    ("archive-bloom", TaskKind::BuildKeyFilter),
 ];
 const SCAN_READ_LEN: usize = 256 << 10;
 /// Holds a binding with a typical request ID.
 const BINDING_READ_LEN: usize = 256;
-/// The cache misses of this many requests fit the TLB.
-const PREFETCH_BATCH_ITEM_COUNT: usize = 64;
 const MAX_SPARE_COUNT: usize = 4;
-const ABSENT_CACHE_COUNT: usize = 8192;
-/// A retired key with this many lookups between two calls of `retire_key` has its filters in memory.
-const MIN_FILTERED_LOOKUP_COUNT: u32 = 256;
 
-/// The appender's view of the indexes. Lookups take no lock unless the view is out of date.
+/// The appender's view of the indexes.
 pub struct RequestIndex {
     catalog: Arc<Catalog>,
     workers: Vec<JoinHandle<()>>,
     hasher: TermHasher,
-    /// The runs at catalog version `version`.
-    runs: Vec<RunView>,
+    /// The catalog's at `version`.
+    view: Arc<IndexView>,
     version: u64,
-    /// A direct-mapped cache of `(term, key_id)` pairs that no closed chunk contains.
-    absent_requests: Vec<(u64, u64)>,
-    /// The other pairs of the last `prefetch_requests`.
-    possible_retries: Vec<(u64, u64)>,
-    /// The lookups of each retired key since it was last retired.
-    retired_keys: HashMap<u64, u32>,
-    /// The closed chunks after `runs`, oldest first.
+    results: ResultCache,
+    /// The catalog's when `results` got its first retry. A repair can replace a cached record.
+    repair_count: u64,
+    last_lookup: LastLookup,
+    read_pool: ReadPool,
+    retry_reads: RetryReads,
+    max_awaited_read_count: usize,
+    /// By key ID, since the last review of the filters.
+    lookup_counts: HashMap<u64, u32>,
+    /// The closed chunks after the runs, oldest first.
     closed_memtables: VecDeque<Memtable>,
     /// Ends at the archive's end, unless a damaged record has stopped the indexing.
     open_memtable: Memtable,
@@ -92,34 +119,27 @@ pub struct RequestIndex {
     copy_end: Option<u64>,
 }
 
-/// A run, with the filters that lookups have needed.
-struct RunView {
-    run: Arc<Run>,
-    /// The offset of its first record.
-    start: u64,
-    /// By key ID; `None` if the run has no binding of the key.
-    filters: HashMap<u64, Option<Filter>>,
-    /// What the last `read_ahead` has found, by term and key ID.
-    found_offsets: HashMap<(u64, u64), Vec<u64>>,
-}
-
 impl RequestIndex {
     /// Loads the runs, and indexes the records after them up to the first damaged one.
     pub fn open(catalog: Arc<Catalog>, options: &StorageOptions, writer: &Writer) -> Result<Self> {
         let has_workers = options.thread_count > 1;
-        catalog.load_runs(options.hash_seed, has_workers)?;
-        let runs = catalog.list_runs();
-        let coverage = runs.last().map(|run| run.get_coverage());
+        catalog.load_runs(options)?;
+        let (version, view) = (catalog.get_version(), Arc::new(catalog.get_view()));
+        let coverage = view.runs.last().map(|run| run.get_coverage());
         let (chunk_count, offset) =
             coverage.map_or((0, 0), |last| (last.chunks.end, last.range.end));
         let mut index = Self {
             workers: Vec::new(),
             hasher: catalog.get_hasher(),
-            runs: Vec::new(),
-            version: catalog.get_version(),
-            absent_requests: Vec::new(),
-            possible_retries: Vec::new(),
-            retired_keys: HashMap::default(),
+            view: view.clone(),
+            version,
+            results: ResultCache::new(catalog.segments.get_chunk_len()),
+            repair_count: 0,
+            last_lookup: LastLookup::default(),
+            read_pool: ReadPool::new(catalog.clone(), catalog.get_hasher(), has_workers),
+            retry_reads: RetryReads::default(),
+            max_awaited_read_count: options.index.max_awaited_read_count,
+            lookup_counts: HashMap::default(),
             closed_memtables: VecDeque::new(),
             open_memtable: Memtable::new(offset, catalog.segments.get_chunk_len()),
             spare_memtables: Vec::new(),
@@ -132,7 +152,7 @@ impl RequestIndex {
             copy_end: None,
             catalog,
         };
-        runs.into_iter().for_each(|run| index.add_run(run));
+        view.runs.iter().for_each(|run| index.add_placeholders(run));
         if has_workers {
             index.recent_filter.populate_memory();
             index.offset_cache.populate_memory();
@@ -151,42 +171,11 @@ impl RequestIndex {
     }
 
     pub fn stop_workers(&mut self) {
+        self.read_pool.stop_threads();
         if !self.workers.is_empty() {
             self.catalog.stop_workers();
         }
         self.workers.drain(..).for_each(|worker| _ = worker.join());
-    }
-
-    /// Returns the latest binding of `request` that does not start in one of `ignored_ranges`.
-    pub fn find_binding(
-        &mut self,
-        writer: &Writer,
-        request: Request,
-        ignored_ranges: &[Range<u64>],
-    ) -> Result<Option<BindingRecord>> {
-        self.index_missing_records(writer)?;
-        // Each attempt can find another damaged run.
-        for _ in 0..self.runs.len() {
-            match self.find_indexed_binding(writer, request, ignored_ranges) {
-                Err(error @ StorageError::Corrupt { .. }) => {
-                    tracing::warn!(%error, "a lookup waits for the rebuild of an archive index");
-                    self.catalog.wait_for_rebuilds()?;
-                }
-                result => return result,
-            }
-        }
-        self.find_indexed_binding(writer, request, ignored_ranges)
-    }
-
-    pub fn prefetch_requests<'a>(&mut self, requests: impl IntoIterator<Item = Request<'a>>) {
-        self.update_view();
-        self.absent_requests.resize(ABSENT_CACHE_COUNT, (END_TERM, 0));
-        self.possible_retries.clear();
-        let compute_term = |(team_id, key_id, request_id): Request| {
-            (self.hasher.compute_request_term(team_id, request_id), key_id)
-        };
-        let requests = Vec::from_iter(requests.into_iter().map(compute_term));
-        requests.chunks(PREFETCH_BATCH_ITEM_COUNT).for_each(|batch| self.prefetch_batch(batch));
     }
 
     /// Indexes the record that was appended at `range`.
@@ -199,7 +188,7 @@ impl RequestIndex {
             self.zone_end = (range.start + 1).next_multiple_of(ZONE_LEN);
         }
         if let Some(binding) = binding {
-            let hash = compute_binding_hash(&self.hasher, binding);
+            let hash = mix_bits(self.compute_term(get_request(binding)), binding.key_id);
             self.open_memtable.insert_request(hash, range.start);
             self.recent_filter.insert_request(hash);
             self.offset_cache.insert_offset(hash, range.start);
@@ -214,7 +203,6 @@ impl RequestIndex {
             let memtable = std::mem::replace(&mut self.open_memtable, next_memtable);
             self.closed_memtables.push_back(memtable);
             self.closed_chunk_count += 1;
-            self.absent_requests.clear();
             if self.closed_chunk_count.is_multiple_of(CHUNKS_PER_GENERATION) {
                 self.recent_filter.start_generation(range.end);
             }
@@ -241,7 +229,7 @@ impl RequestIndex {
     /// Returns the ranges that consecutive placeholders fill, as they were indexed.
     pub fn list_placeholder_ranges(&self) -> Vec<Range<u64>> {
         let memtables = self.closed_memtables.iter().chain([&self.open_memtable]);
-        let placeholders = self.runs.iter().flat_map(|view| &view.run.footer.placeholders.0);
+        let placeholders = self.view.runs.iter().flat_map(|run| &run.footer.placeholders.0);
         let mut ranges = Vec::<Range<u64>>::new();
         for Placeholder { range, .. } in
             placeholders.chain(memtables.flat_map(|memtable| &memtable.placeholders))
@@ -252,6 +240,11 @@ impl RequestIndex {
             }
         }
         ranges
+    }
+
+    /// Returns false while a damaged record stops the indexing.
+    pub fn is_complete(&self, writer: &Writer) -> bool {
+        self.open_memtable.range.end == writer.len()
     }
 
     pub fn list_unknown_ranges(&self) -> Vec<Range<u64>> {
@@ -269,7 +262,7 @@ impl RequestIndex {
         let memtables = self.closed_memtables.iter().chain([&self.open_memtable]);
         let start = self.closed_memtables.front().unwrap_or(&self.open_memtable).range.start;
         let chunk_starts = memtables.clone().map(|memtable| memtable.range.start);
-        (self.open_memtable.range.end == writer.len() && start < writer.len()).then(|| TailIndex {
+        (self.is_complete(writer) && start < writer.len()).then(|| TailIndex {
             hash_key: self.hasher.get_key(),
             range: start..writer.len(),
             zone_starts: chunk_starts.chain(self.catalog.list_zone_starts()).collect(),
@@ -278,14 +271,14 @@ impl RequestIndex {
         })
     }
 
-    pub fn retire_key(&mut self, key_id: u64) {
-        let lookup_count = self.retired_keys.insert(key_id, 0);
-        if lookup_count.is_some_and(|count| count < MIN_FILTERED_LOOKUP_COUNT)
-            && self.catalog.is_key_active(key_id)
-        {
-            self.runs.iter_mut().for_each(|view| _ = view.filters.remove(&key_id));
-            self.catalog.unload_filters(key_id);
-        }
+    /// Implements `Archive::review_filters`.
+    pub fn review_filters(&mut self, exhausted_keys: impl IntoIterator<Item = u64>) -> Result<()> {
+        self.results.expire_retries();
+        self.catalog.request_review(KeyUsage {
+            lookup_counts: self.lookup_counts.drain().collect(),
+            exhausted_keys: exhausted_keys.into_iter().collect(),
+        });
+        self.catalog.run_inline_tasks()
     }
 
     fn publish_closed_chunks(&mut self) -> Result<()> {
@@ -335,218 +328,39 @@ impl RequestIndex {
         Ok(())
     }
 
-    fn add_run(&mut self, run: Arc<Run>) {
+    fn add_placeholders(&mut self, run: &Run) {
         self.placeholders.insert_placeholders(&run.footer.placeholders.0);
         if let Some(placeholder) = run.footer.placeholders.0.first() {
             self.catalog.segments.add_placeholder_suspect(placeholder.range.start);
         }
-        self.runs.push(RunView::new(run));
     }
 
     /// Adopts the catalog's runs, and discards the memtables that they cover.
     fn update_view(&mut self) {
+        if self.results.has_retries() && self.catalog.get_repair_count() != self.repair_count {
+            self.results.clear_retries();
+        }
         let version = self.catalog.get_version();
         if version == self.version {
             return;
         }
+        let view = Arc::new(self.catalog.get_view());
+        let old_view = std::mem::replace(&mut self.view, view.clone());
         self.version = version;
-        let runs = self.catalog.list_runs();
-        let indexed_len = runs.last().map_or(0, |run| run.get_coverage().range.end);
-        let mut old_views = std::mem::take(&mut self.runs);
-        for run in runs {
-            let index = old_views.iter().position(|view| Arc::ptr_eq(&view.run, &run));
-            match index {
-                Some(index) => self.runs.push(old_views.remove(index)),
-                None => self.add_run(run),
+        if view.content_version != old_view.content_version {
+            self.results = ResultCache::new(self.catalog.segments.get_chunk_len());
+        }
+        for run in view.runs.iter().filter(|run| !run.footer.placeholders.0.is_empty()) {
+            if !old_view.runs.iter().any(|old_run| Arc::ptr_eq(old_run, run)) {
+                self.add_placeholders(run);
             }
         }
+        let indexed_len = view.get_indexed_len();
         let count = self.closed_memtables.partition_point(|table| table.range.end <= indexed_len);
         self.spare_memtables.extend(self.closed_memtables.drain(..count));
         let memtables =
             self.spare_memtables.split_off(self.spare_memtables.len().min(MAX_SPARE_COUNT));
-        self.catalog.discard_value((old_views, memtables));
-    }
-
-    fn find_indexed_binding(
-        &mut self,
-        writer: &Writer,
-        request: Request,
-        ignored_ranges: &[Range<u64>],
-    ) -> Result<Option<BindingRecord>> {
-        self.update_view();
-        let is_visible = |offset: &u64| !ignored_ranges.iter().any(|range| range.contains(offset));
-        let (listed_offset, listed) =
-            self.find_listed_binding(writer, request, is_visible)?.unzip();
-        match self.placeholders.find_offset(request).filter(is_visible) {
-            Some(offset) if Some(offset) > listed_offset => {
-                Ok(read_repaired_binding(&self.catalog.segments, offset, request)?.or(listed))
-            }
-            _ => Ok(listed),
-        }
-    }
-
-    /// Returns the latest visible binding of `request` that was not indexed as a placeholder, with its offset.
-    fn find_listed_binding(
-        &mut self,
-        writer: &Writer,
-        request: Request,
-        is_visible: impl Fn(&u64) -> bool,
-    ) -> Result<Option<(u64, BindingRecord)>> {
-        let (team_id, key_id, request_id) = request;
-        if let Some(lookup_count) = self.retired_keys.get_mut(&key_id) {
-            *lookup_count = lookup_count.saturating_add(1);
-        }
-        let term = self.hasher.compute_request_term(team_id, request_id);
-        let hash = mix_bits(term, key_id);
-        if self.absent_requests.get(hash as usize % ABSENT_CACHE_COUNT) == Some(&(term, key_id))
-            && self.open_memtable.find_offsets(hash).next().is_none()
-        {
-            return Ok(None);
-        }
-        // The indexes below report any damage.
-        if let Some(offset) = self.offset_cache.find_offset(hash).filter(&is_visible)
-            && let Ok(Some(binding)) = read_binding(writer, offset)
-            && get_request(&binding) == request
-        {
-            return Ok(Some((offset, binding)));
-        }
-        let mut has_ignored_offset = false;
-        let found = self.search_indexes(writer, term, request, |offset| {
-            has_ignored_offset |= !is_visible(offset);
-            is_visible(offset)
-        })?;
-        // The cache holds only the latest binding of a request.
-        if let Some((offset, _)) = found.as_ref().filter(|_| !has_ignored_offset) {
-            self.offset_cache.insert_offset(hash, *offset);
-        }
-        Ok(found)
-    }
-
-    /// Returns the latest visible binding of `request`, with its offset.
-    fn search_indexes(
-        &mut self,
-        writer: &Writer,
-        term: u64,
-        request @ (_, key_id, _): Request,
-        mut is_visible: impl FnMut(&u64) -> bool,
-    ) -> Result<Option<(u64, BindingRecord)>> {
-        let hash = mix_bits(term, key_id);
-        let search_end = self.recent_filter.get_search_end(hash);
-        let memtables = self.closed_memtables.iter().chain([&self.open_memtable]);
-        for memtable in memtables.rev().filter(|memtable| memtable.range.start < search_end) {
-            let offsets = Vec::from_iter(memtable.find_offsets(hash).filter(&mut is_visible));
-            if let Some(found) = self.find_latest_match(writer, &offsets, hash, request)? {
-                return Ok(Some(found));
-            }
-        }
-        for index in (0..self.count_searched_runs(hash)).rev() {
-            let mut offsets = self.find_run_offsets(index, term, key_id)?;
-            offsets.retain(&mut is_visible);
-            if let Some(found) = self.find_latest_match(writer, &offsets, hash, request)? {
-                return Ok(Some(found));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Returns how many of the oldest runs may contain the request with `hash`.
-    fn count_searched_runs(&self, hash: u64) -> usize {
-        let search_end = self.recent_filter.get_search_end(hash);
-        self.runs.partition_point(|view| view.start < search_end)
-    }
-
-    /// Returns the offsets of the bindings of `key_id` with `term` in the run at `index`.
-    fn find_run_offsets(&mut self, index: usize, term: u64, key_id: u64) -> Result<Vec<u64>> {
-        if !self.may_run_contain(index, term, key_id)? {
-            return Ok(Vec::new());
-        }
-        let RunView { run, found_offsets, .. } = &mut self.runs[index];
-        if let Some(offsets) = found_offsets.remove(&(term, key_id)) {
-            return Ok(offsets);
-        }
-        let key_index = run.find_key(key_id).map(|index| index as u64);
-        let entries = run.find_entries(Table::Request, term..=term)?.into_iter();
-        Ok(entries.filter(|entry| Some(entry.qualifier) == key_index).map(|e| e.offset).collect())
-    }
-
-    /// Asks the filter of the run at `index`, and returns true while that is not in memory.
-    fn may_run_contain(&mut self, index: usize, term: u64, key_id: u64) -> Result<bool> {
-        let lookup_count = self.retired_keys.get(&key_id);
-        let is_unfiltered = lookup_count.is_some_and(|count| *count < MIN_FILTERED_LOOKUP_COUNT)
-            && !self.catalog.is_key_active(key_id);
-        let RunView { run, filters, .. } = &mut self.runs[index];
-        let filter = match filters.entry(key_id) {
-            Entry::Occupied(entry) => Some(entry.into_mut()),
-            Entry::Vacant(entry) => match run.find_key(key_id) {
-                None => Some(entry.insert(None)),
-                Some(_) if is_unfiltered => None,
-                Some(key_index) => {
-                    self.catalog.load_filter(run, key_index)?.map(|f| entry.insert(Some(f)))
-                }
-            },
-        };
-        Ok(filter.is_none_or(|filter| filter.as_ref().is_some_and(|f| f.contains(term))))
-    }
-
-    /// Returns the last binding of `request` among the bindings at `offsets`, which the index
-    /// lists under the upper half of `hash`.
-    fn find_latest_match(
-        &self,
-        writer: &Writer,
-        offsets: &[u64],
-        hash: u64,
-        request: Request,
-    ) -> Result<Option<(u64, BindingRecord)>> {
-        for &offset in offsets.iter().rev() {
-            let binding = match read_binding(writer, offset)? {
-                Some(binding)
-                    if compute_binding_hash(&self.hasher, &binding) >> 32 == hash >> 32 =>
-                {
-                    binding
-                }
-                None if self.catalog.segments.find_placeholder_end(offset)?.is_some() => {
-                    return Err(self.catalog.segments.report_damage(offset, PLACEHOLDER_DETAIL));
-                }
-                _ => return Err(self.catalog.segments.report_misplaced(offset)),
-            };
-            if get_request(&binding) == request {
-                return Ok(Some((offset, binding)));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Records the `(term, key_id)` pairs that no closed chunk contains, and loads their memtable slots.
-    fn prefetch_batch(&mut self, requests: &[(u64, u64)]) {
-        let hashes = Vec::from_iter(requests.iter().map(|&(term, key_id)| mix_bits(term, key_id)));
-        let search_ends =
-            Vec::from_iter(hashes.iter().map(|&hash| self.recent_filter.get_search_end(hash)));
-        black_box(hashes.iter().fold(0, |sum, &hash| sum ^ self.open_memtable.get_home_slot(hash)));
-        let mut may_be_present = [false; PREFETCH_BATCH_ITEM_COUNT];
-        let mut probes = Vec::with_capacity(requests.len() * self.runs.len());
-        for (index, &(term, key_id)) in requests.iter().enumerate() {
-            let (hash, search_end) = (hashes[index], search_ends[index]);
-            may_be_present[index] = (self.closed_memtables.iter())
-                .take_while(|memtable| memtable.range.start < search_end)
-                .any(|memtable| memtable.find_offsets(hash).next().is_some());
-            for view in self.runs.iter().take_while(|view| view.start < search_end) {
-                match view.filters.get(&key_id) {
-                    Some(filter) => {
-                        probes.extend(filter.iter().map(|filter| (filter, term, index)))
-                    }
-                    None => may_be_present[index] = true,
-                }
-            }
-        }
-        Filter::probe_batch(&probes, &mut may_be_present);
-        for (index, &request) in requests.iter().enumerate() {
-            match may_be_present[index] {
-                true => self.possible_retries.push(request),
-                false => {
-                    self.absent_requests[hashes[index] as usize % ABSENT_CACHE_COUNT] = request
-                }
-            }
-        }
+        self.catalog.discard_value((old_view, memtables));
     }
 }
 
@@ -556,24 +370,12 @@ impl Drop for RequestIndex {
     }
 }
 
-impl RunView {
-    fn new(run: Arc<Run>) -> Self {
-        Self {
-            start: run.get_coverage().range.start,
-            run,
-            filters: HashMap::default(),
-            found_offsets: HashMap::default(),
-        }
-    }
-}
-
-/// Returns `None` if the record at `offset` is no binding.
-fn read_binding(writer: &Writer, offset: u64) -> Result<Option<BindingRecord>> {
-    let records = writer.read_records(offset, BINDING_READ_LEN)?;
-    Ok(match parse_records_at(&records, offset).next() {
+/// Returns `None` unless `records`, which were read at `offset`, start with a binding.
+fn parse_binding(records: &[u8], offset: u64) -> Option<BindingRecord> {
+    match parse_records_at(records, offset).next() {
         Some(Ok((_, Record::Binding(binding)))) => Some(binding),
         _ => None,
-    })
+    }
 }
 
 /// Returns the hash of the request of `binding`, with its key ID.

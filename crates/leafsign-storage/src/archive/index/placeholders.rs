@@ -39,6 +39,11 @@ impl PlaceholderIndex {
         }
     }
 
+    /// Returns whether no placeholder can hide a binding.
+    pub fn is_empty(&self) -> bool {
+        self.offsets.is_empty() && self.unknown_ranges.is_empty()
+    }
+
     pub fn list_unknown_ranges(&self) -> Vec<Range<u64>> {
         self.unknown_ranges.iter().map(|(start, end)| *start..*end).collect()
     }

@@ -2,9 +2,11 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use foldhash::HashMap;
 use leafsign_protocol::Appended;
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 
 use super::Placeholder;
 use super::filter::{Filter, FilterBuffer};
@@ -22,8 +24,10 @@ const MAX_SAVED_SEGMENT_COUNT: u64 = 4;
 pub struct Run {
     pub file: RunFile,
     pub footer: Footer,
-    /// The loaded filter of each of `footer.keys`.
-    pub filters: Vec<Mutex<Option<Filter>>>,
+    /// A hash of the footer. A rebuild that lists other requests has another.
+    pub id: u64,
+    /// The filters that are in memory, by key ID.
+    pub filters: RwLock<HashMap<u64, Filter>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -35,6 +39,8 @@ pub struct Footer {
     pub keys: Vec<KeySummary>,
     /// In archive order.
     pub placeholders: Appended<Vec<Placeholder>>,
+    /// A hash of the table of requests. Release 0.4.0 wrote none.
+    pub requests_hash: Appended<u64>,
 }
 
 /// The records that a run indexes.
@@ -57,9 +63,10 @@ pub struct KeySummary {
 }
 
 impl Run {
-    pub fn new(file: RunFile, footer: Footer) -> Self {
-        let filters = footer.keys.iter().map(|_| Mutex::default()).collect();
-        Self { file, footer, filters }
+    /// `footer_bytes` are the encoding of `footer` in `file`.
+    pub fn new(file: RunFile, footer: Footer, footer_bytes: &[u8]) -> Self {
+        let id = SipHasher13::new().hash(footer_bytes);
+        Self { file, footer, id, filters: RwLock::default() }
     }
 
     /// Returns the longest runs that index a prefix of `segments`, and durably removes all other
@@ -153,8 +160,8 @@ impl Run {
         previous: Option<&Footer>,
     ) -> Result<Option<Self>> {
         let name = format_file_name(chunks);
-        let (file, footer) = RunFile::open(&*segments.file_system, &name)?;
-        let footer: Footer = leafsign_protocol::decode(&footer)
+        let (file, footer_bytes) = RunFile::open(&*segments.file_system, &name)?;
+        let footer: Footer = leafsign_protocol::decode(&footer_bytes)
             .map_err(|error| StorageError::from_corruption(&name, error))?;
         let Coverage { range, last_record: (offset, checksum), .. } = &footer.coverage;
         let is_current = footer.coverage.chunks == *chunks
@@ -167,7 +174,7 @@ impl Run {
                     Err(StorageError::DamagedRecord { .. }) => true,
                     result => result.map(|_| false)?,
                 });
-        Ok(is_current.then(|| Self::new(file, footer)))
+        Ok(is_current.then(|| Self::new(file, footer, &footer_bytes)))
     }
 }
 

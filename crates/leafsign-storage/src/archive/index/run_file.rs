@@ -1,4 +1,4 @@
-//! The container of an index run: a header, checksummed frames, and a footer as the last frames.
+//! The container of an index run or partition: a header, checksummed frames, and a footer as the last frames.
 //!
 //! Each checksum is masked with the file's name and the frame's position, so a misplaced frame fails.
 
@@ -13,7 +13,7 @@ use crate::{File, FileSystem, Result, StorageError};
 
 const FORMAT_VERSION: u32 = 2;
 /// A document with the footer's range of the file.
-const FILE_HEADER_LEN: u64 = ENVELOPE_LEN as u64 + 16;
+pub const FILE_HEADER_LEN: u64 = ENVELOPE_LEN as u64 + 16;
 const FRAME_TAG: u8 = 1;
 /// Most bytes per frame of `append_bytes`.
 const MAX_PAYLOAD_LEN: usize = 256 << 10;

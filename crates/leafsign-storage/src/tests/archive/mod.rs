@@ -1,6 +1,7 @@
 mod damage;
 mod migration;
 mod misplacement;
+mod partitions;
 mod placeholders;
 mod prefix;
 mod search;
@@ -12,7 +13,7 @@ use proptest::prelude::*;
 use super::*;
 use crate::{
     Archive, ArchiveReader, Attribution, BindingRecord, MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN,
-    OsFileSystem, Record, StorageError, parse_records_at,
+    OsFileSystem, PlannedLookup, Record, StorageError, parse_records_at,
 };
 
 const FIRST_SEGMENT: &str = "archive-00000000";
@@ -52,6 +53,19 @@ fn create_binding(number: u64, leaf_index: u64) -> BindingRecord {
 fn find_number(archive: &Archive, number: u64) -> Result<Option<BindingRecord>> {
     let request = create_binding(number, 0);
     archive.find_binding(request.team_id, request.key_id, &request.request_id)
+}
+
+/// Returns whether none of `numbers` is bound.
+fn prepare_numbers(
+    archive: &mut Archive,
+    numbers: impl IntoIterator<Item = u64>,
+    is_deferrable: bool,
+) -> bool {
+    let lookups = numbers.into_iter().map(|number| {
+        let BindingRecord { team_id, key_id, request_id, .. } = create_binding(number, 0);
+        PlannedLookup { team_id, key_id, request_id, is_deferrable }
+    });
+    archive.prepare_lookups(lookups).unwrap()
 }
 
 /// Appends the bindings `numbers`, with a blob after every 100, and syncs. Returns the length.
@@ -212,11 +226,7 @@ fn finds_prefetched_bindings_across_filter_generations() {
     // Three generations have 384,000 bytes.
     for count in (500..7000).step_by(500) {
         fill_archive(&mut archive, count - 500..count);
-        let requests = Vec::from_iter((0..count + 20).map(|number| create_binding(number, 0)));
-        archive.prefetch_bindings(requests.iter().map(|b| (b.team_id, b.key_id, &*b.request_id)));
-        if count % 1000 == 0 {
-            archive.read_bindings_ahead();
-        }
+        assert!(!prepare_numbers(&mut archive, 0..count + 20, count % 1000 == 0));
         check_bindings(&archive, count, 1);
     }
 }
@@ -228,9 +238,9 @@ fn retired_key_has_no_filter_and_exact_lookups() {
     check_bindings(&archive, 1000, 1);
     let filter_len = archive.create_reader().get_filter_len();
     let get_filter_len = |archive: &Archive| archive.create_reader().get_filter_len();
-    (0..2).for_each(|_| archive.retire_key(0));
+    (0..2).for_each(|_| archive.review_filters([0]).unwrap());
     assert!((1..filter_len).contains(&get_filter_len(&archive)));
-    (0..2).for_each(|_| archive.retire_key(1));
+    (0..2).for_each(|_| archive.review_filters([0, 1]).unwrap());
     // Merges must not bring the filters back.
     fill_archive(&mut archive, 1000..3000);
     check_bindings(&archive, 3000, 31);
@@ -245,7 +255,8 @@ fn retired_key_has_its_filters_while_new_ids_keep_coming() {
         for number in 0..lookup_count {
             assert_eq!(find_number(&archive, 4 * (1000 + number)).unwrap(), None);
         }
-        archive.retire_key(0);
+        archive.review_filters([0]).unwrap();
+        assert_eq!(find_number(&archive, 4000).unwrap(), None);
         archive.create_reader().get_filter_len() > 0
     };
     assert_eq!([0, 10, 1000, 1000, 10].map(&mut run_period), [false, false, true, true, false]);
@@ -339,7 +350,7 @@ impl ArchiveModel {
             }
             3..=4 => archive.flush()?,
             5 => _ = archive.append_blob(0, &vec![0; rng.usize(..10_000)])?,
-            6 => archive.retire_key(rng.u64(..4)),
+            6 => archive.review_filters([rng.u64(..4)])?,
             _ => {
                 for _ in 0..rng.u8(..60) {
                     let binding = create_binding(rng.u64(..Self::REQUEST_COUNT), rng.u64(..));
@@ -355,17 +366,18 @@ impl ArchiveModel {
         self.bindings.retain(|binding| binding.0 <= len);
     }
 
-    fn check_archive(&self, archive: &Archive) {
+    fn check_archive(&self, archive: &mut Archive) {
         let latest: std::collections::BTreeMap<_, _> = (self.bindings.iter())
             .map(|(_, binding)| ((binding.team_id, binding.key_id, &binding.request_id), binding))
             .collect();
         let requests = Vec::from_iter((0..Self::REQUEST_COUNT).map(|n| create_binding(n, 0)));
         for (number, request) in (0..).zip(&requests) {
             if number == Self::REQUEST_COUNT / 2 {
-                archive.prefetch_bindings(
-                    requests.iter().map(|b| (b.team_id, b.key_id, &*b.request_id)),
+                prepare_numbers(
+                    archive,
+                    0..Self::REQUEST_COUNT,
+                    self.bindings.len().is_multiple_of(2),
                 );
-                archive.read_bindings_ahead();
             }
             let expected = latest.get(&(request.team_id, request.key_id, &request.request_id));
             assert_eq!(find_number(archive, number).unwrap().as_ref(), expected.copied());
@@ -373,28 +385,33 @@ impl ArchiveModel {
     }
 }
 
+/// Compares lookups with a model, after random operations, faults and restarts.
+fn check_random_crashes(seed: u64, open: impl Fn(&MemoryFileSystem, u64) -> Result<Archive>) {
+    let rng = &mut Rng::with_seed(seed);
+    let disk = MemoryFileSystem::new();
+    let mut model = ArchiveModel::default();
+    let mut archive = open(&disk, 0).unwrap();
+    for _ in 0..4 {
+        (0..rng.u8(..30)).for_each(|_| model.run_random_operation(&mut archive, rng).unwrap());
+        model.check_archive(&mut archive);
+        inject_fault(&disk, rng);
+        _ = (0..15).try_for_each(|_| model.run_random_operation(&mut archive, rng));
+        restart_machine(&disk, rng);
+        if rng.bool() {
+            inject_fault(&disk, rng);
+            assert!(!is_corrupt(open(&disk, model.checkpoint_len)));
+            restart_machine(&disk, rng);
+        }
+        archive = open(&disk, model.checkpoint_len).unwrap();
+        model.truncate_bindings(model.checkpoint_len);
+        model.check_archive(&mut archive);
+    }
+}
+
 proptest! {
     #[test]
     fn finds_latest_bindings_through_crashes(seed: u64) {
-        let rng = &mut Rng::with_seed(seed);
-        let disk = MemoryFileSystem::new();
-        let mut model = ArchiveModel::default();
-        let mut archive = open_archive(&disk, 0).unwrap();
-        for _ in 0..4 {
-            (0..rng.u8(..30)).for_each(|_| model.run_random_operation(&mut archive, rng).unwrap());
-            model.check_archive(&archive);
-            inject_fault(&disk, rng);
-            _ = (0..15).try_for_each(|_| model.run_random_operation(&mut archive, rng));
-            restart_machine(&disk, rng);
-            if rng.bool() {
-                inject_fault(&disk, rng);
-                prop_assert!(!is_corrupt(open_archive(&disk, model.checkpoint_len)));
-                restart_machine(&disk, rng);
-            }
-            archive = open_archive(&disk, model.checkpoint_len).unwrap();
-            model.truncate_bindings(model.checkpoint_len);
-            model.check_archive(&archive);
-        }
+        check_random_crashes(seed, open_archive);
     }
 
     #[test]

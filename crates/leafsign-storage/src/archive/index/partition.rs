@@ -1,0 +1,333 @@
+//! A *partition*: for one range of the request hash, the run of each binding in the full runs.
+//!
+//! It holds only a fingerprint of each request, so a match is a candidate that the run then decides.
+//! Entries are sorted by key first, so one aligned page answers a lookup, and a key's pages are adjacent.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut};
+use serde::{Deserialize, Serialize};
+
+use super::run_file::{FILE_HEADER_LEN, FrameReader, RunFile, RunFileWriter};
+use super::terms::{HASH_BITS, REMAINDER_BITS, mix_bits};
+use crate::archive::frame::HEADER_LEN;
+use crate::{FileSystem, Result, StorageError};
+
+const FILE_PREFIX: &str = "archive-index-partition-";
+/// With 10^9 bindings of one key, one new request in 4,400 matches a fingerprint.
+pub const FINGERPRINT_BITS: u32 = 42;
+pub const FINGERPRINT_MASK: u64 = (1 << FINGERPRINT_BITS) - 1;
+/// A delta and a run's index are read as one `u64`, at any bit of its first byte.
+pub const MAX_RUN_COUNT: usize = 1 << (56 - FINGERPRINT_BITS);
+pub const MAX_DEPTH: u32 = 16;
+pub const PAGE_LEN: u64 = 4096;
+/// The rest of a page's frame is zero, so that the last packed value can be read as a `u64`.
+const MAX_BLOCKS_LEN: usize = PAGE_LEN as usize - HEADER_LEN - 8;
+/// The entry count, the width of the deltas, and the first sort key.
+const BLOCK_HEADER_LEN: usize = 10;
+const ENTRIES_PER_BLOCK: usize = 64;
+
+/// The fingerprints whose upper `depth` bits are `number`.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub struct HashRange {
+    pub depth: u32,
+    pub number: u64,
+}
+
+/// One binding.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub struct PartitionEntry {
+    /// See [`compute_sort_key`].
+    pub sort_key: u64,
+    pub run_index: usize,
+}
+
+pub struct Partition {
+    pub file: RunFile,
+    pub range: HashRange,
+    /// The `Run::id` of each run whose bindings it lists, by the run's index.
+    pub run_ids: Vec<u64>,
+    /// The first sort key of each page.
+    fences: Vec<[u8; 8]>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Footer {
+    run_ids: Vec<u64>,
+    page_count: u64,
+}
+
+/// Writes a frame that aligns the pages, the pages, their fences and the footer.
+///
+/// A page holds blocks. Each has entries of one key group, as bit-packed pairs of a delta and a run's index.
+pub struct PartitionWriter {
+    output: RunFileWriter,
+    range: HashRange,
+    run_ids: Vec<u64>,
+    fences: Vec<[u8; 8]>,
+    page: Vec<u8>,
+    block: Vec<PartitionEntry>,
+}
+
+impl HashRange {
+    pub fn get_fingerprints(self) -> RangeInclusive<u64> {
+        let start = self.number << (FINGERPRINT_BITS - self.depth);
+        start..=start | FINGERPRINT_MASK >> self.depth
+    }
+
+    /// Returns the request terms that have these fingerprints.
+    pub fn get_terms(self) -> RangeInclusive<u64> {
+        let shift = HASH_BITS + REMAINDER_BITS - self.depth;
+        self.number << shift..=((self.number + 1) << shift) - 1
+    }
+
+    pub fn format_file_name(self) -> String {
+        format!("{FILE_PREFIX}{:02}-{:05}", self.depth, self.number)
+    }
+
+    pub fn parse_file_name(name: &str) -> Option<Self> {
+        let (depth, number) = name.strip_prefix(FILE_PREFIX)?.split_once('-')?;
+        let range = Self { depth: depth.parse().ok()?, number: number.parse().ok()? };
+        let is_valid = range.depth <= MAX_DEPTH && range.number >> range.depth == 0;
+        (is_valid && name == range.format_file_name()).then_some(range)
+    }
+}
+
+impl Partition {
+    pub fn open(file_system: &dyn FileSystem, range: HashRange) -> Result<Self> {
+        let name = range.format_file_name();
+        let (file, footer) = RunFile::open(file_system, &name)?;
+        let Footer { run_ids, page_count } = leafsign_protocol::decode(&footer)
+            .map_err(|error| StorageError::from_corruption(&name, error))?;
+        let mut fences = vec![[0; 8]; page_count as usize];
+        file.read_bytes(locate_page(fences.len()), fences.as_flattened_mut())?;
+        Ok(Self { file, range, run_ids, fences })
+    }
+
+    pub fn get_fences_len(&self) -> u64 {
+        self.fences.as_flattened().len() as u64
+    }
+
+    /// Starts the disk read of a lookup of `sort_key`.
+    pub fn prefetch_page(&self, sort_key: u64) {
+        let positions = self.locate_pages(&(sort_key..=sort_key));
+        if !positions.is_empty() {
+            self.file.prefetch_frame(positions.start);
+        }
+    }
+
+    /// Passes the entries with `sort_keys` to `visit`, in order.
+    pub fn scan_entries(
+        &self,
+        sort_keys: RangeInclusive<u64>,
+        mut visit: impl FnMut(PartitionEntry) -> Result<()>,
+    ) -> Result<()> {
+        let mut frames = FrameReader::new(&self.file, self.locate_pages(&sort_keys));
+        let index_width = compute_index_width(&self.run_ids);
+        let peek_first_key = |blocks: &[u8]| (blocks[0] > 0).then(|| (&blocks[2..]).get_u64_le());
+        while let Some(mut blocks) = frames.read_frame()? {
+            while let Some(mut sort_key) = peek_first_key(blocks)
+                && sort_key <= *sort_keys.end()
+            {
+                let (count, width) = (usize::from(blocks[0]), usize::from(blocks[1]) + index_width);
+                let values = &blocks[BLOCK_HEADER_LEN..];
+                blocks = &values[(count * width).div_ceil(8)..];
+                if peek_first_key(blocks).is_some_and(|next| next < *sort_keys.start()) {
+                    continue;
+                }
+                for position in (0..count).map(|index| index * width) {
+                    let bytes = values[position / 8..].first_chunk().expect("the page is padded");
+                    let value = u64::from_le_bytes(*bytes) >> (position % 8) & ((1 << width) - 1);
+                    sort_key += value >> index_width;
+                    if sort_keys.contains(&sort_key) {
+                        let run_index = value as usize & ((1 << index_width) - 1);
+                        visit(PartitionEntry { sort_key, run_index })?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the part of the file that holds `sort_keys`. Equal ones can fill several pages.
+    fn locate_pages(&self, sort_keys: &RangeInclusive<u64>) -> std::ops::Range<u64> {
+        let before_count =
+            self.fences.partition_point(|it| u64::from_le_bytes(*it) < *sort_keys.start());
+        let later_fences = self.fences[before_count..].iter();
+        let inner = later_fences.take_while(|it| u64::from_le_bytes(**it) <= *sort_keys.end());
+        locate_page(before_count.saturating_sub(1))..locate_page(before_count + inner.count())
+    }
+}
+
+impl PartitionWriter {
+    pub fn create(
+        file_system: Arc<dyn FileSystem>,
+        range: HashRange,
+        run_ids: Vec<u64>,
+    ) -> Result<Self> {
+        let run_count = run_ids.len();
+        assert!(run_count <= MAX_RUN_COUNT, "run_count {run_count} exceeds {MAX_RUN_COUNT}");
+        let mut output = RunFileWriter::create(file_system, &range.format_file_name())?;
+        let padding_len = (PAGE_LEN - FILE_HEADER_LEN) as usize - HEADER_LEN;
+        output.append_frame(|output| output.put_bytes(0, padding_len))?;
+        Ok(Self { output, range, run_ids, fences: Vec::new(), page: Vec::new(), block: Vec::new() })
+    }
+
+    /// Appends `entry`, whose sort key must not be less than the previous one.
+    #[inline]
+    pub fn append_entry(&mut self, entry: PartitionEntry) -> Result<()> {
+        while let Some(first) = self.block.first()
+            && (self.block.len() == ENTRIES_PER_BLOCK
+                || (first.sort_key ^ entry.sort_key) > FINGERPRINT_MASK)
+        {
+            self.write_block()?;
+        }
+        self.block.push(entry);
+        Ok(())
+    }
+
+    /// Makes the file durable under its final name, in the place of any file of its range.
+    pub fn finish(mut self) -> Result<Partition> {
+        while !self.block.is_empty() {
+            self.write_block()?;
+        }
+        self.write_page()?;
+        let Self { mut output, range, run_ids, fences, .. } = self;
+        assert_eq!(output.append_bytes(fences.as_flattened())?, locate_page(fences.len()));
+        let footer = Footer { run_ids, page_count: fences.len() as u64 };
+        let file = output.finish(&leafsign_protocol::encode(&footer))?;
+        Ok(Partition { file, range, run_ids: footer.run_ids, fences })
+    }
+
+    /// Moves the first entries of `block` that fit to the page, or else writes the page.
+    fn write_block(&mut self) -> Result<()> {
+        let deltas = self.block.windows(2).map(|pair| pair[1].sort_key - pair[0].sort_key);
+        let delta_width = 64 - deltas.fold(0, |bits, delta| bits | delta).leading_zeros() as usize;
+        assert!(delta_width <= FINGERPRINT_BITS as usize, "the entries of a block are not sorted");
+        let index_width = compute_index_width(&self.run_ids);
+        let (width, start) = (delta_width + index_width, self.page.len() + BLOCK_HEADER_LEN);
+        let count = self.block.len().min(8 * MAX_BLOCKS_LEN.saturating_sub(start) / width);
+        if count == 0 {
+            return self.write_page();
+        }
+        let mut previous_key = self.block[0].sort_key;
+        if self.page.is_empty() {
+            self.fences.push(previous_key.to_le_bytes());
+        }
+        self.page.extend([count as u8, delta_width as u8]);
+        self.page.put_u64_le(previous_key);
+        let end = start + (count * width).div_ceil(8);
+        self.page.resize(end + 8, 0);
+        let mut pending = 0;
+        for (index, PartitionEntry { sort_key, run_index }) in self.block.drain(..count).enumerate()
+        {
+            let delta = sort_key - std::mem::replace(&mut previous_key, sort_key);
+            let (position, shift) = (start + index * width / 8, index * width % 8);
+            pending |= (delta << index_width | run_index as u64) << shift;
+            self.page[position..position + 8].copy_from_slice(&u64::to_le_bytes(pending));
+            pending >>= (shift + width) & !7;
+        }
+        self.page.truncate(end);
+        Ok(())
+    }
+
+    fn write_page(&mut self) -> Result<()> {
+        if !self.page.is_empty() {
+            self.page.resize(PAGE_LEN as usize - HEADER_LEN, 0);
+            self.output.append_frame(|output| output.put_slice(&self.page))?;
+            self.page.clear();
+        }
+        Ok(())
+    }
+}
+
+/// Returns the upper bits of a request's `term`, so fingerprints ascend with terms.
+pub fn compute_fingerprint(term: u64) -> u64 {
+    term >> (HASH_BITS + REMAINDER_BITS - FINGERPRINT_BITS)
+}
+
+/// Returns the lowest sort key of `key_id`. Keys that share one only cause false matches.
+pub fn compute_key_group(key_id: u64) -> u64 {
+    mix_bits(0, key_id) & !FINGERPRINT_MASK
+}
+
+pub fn compute_sort_key(term: u64, key_id: u64) -> u64 {
+    compute_key_group(key_id) | compute_fingerprint(term)
+}
+
+fn locate_page(index: usize) -> u64 {
+    (1 + index as u64) * PAGE_LEN
+}
+
+/// Returns the bits of a run's index, which are at least 1.
+fn compute_index_width(run_ids: &[u64]) -> usize {
+    run_ids.len().max(2).next_power_of_two().ilog2() as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::MemoryFileSystem;
+
+    const WHOLE_RANGE: HashRange = HashRange { depth: 0, number: 0 };
+
+    fn write_partition(entries: &mut [PartitionEntry], run_count: usize) -> Partition {
+        entries.sort_unstable();
+        let disk = Arc::new(MemoryFileSystem::new());
+        let mut writer =
+            PartitionWriter::create(disk.clone(), WHOLE_RANGE, vec![0; run_count]).unwrap();
+        entries.iter().for_each(|entry| writer.append_entry(*entry).unwrap());
+        writer.finish().unwrap();
+        Partition::open(&*disk, WHOLE_RANGE).unwrap()
+    }
+
+    /// The density is that of a key with 7 x 10^8 bindings, in a ledger of 112 full runs.
+    #[test]
+    fn takes_about_three_bytes_per_entry() {
+        let (mut rng, count) = (fastrand::Rng::with_seed(1), 700_000_000 >> 12);
+        let mut entries = Vec::from_iter((0..count).map(|_| PartitionEntry {
+            sort_key: rng.u64(..=FINGERPRINT_MASK >> 12),
+            run_index: rng.usize(..112),
+        }));
+        let entry_len = write_partition(&mut entries, 112).file.get_len() as f64 / count as f64;
+        assert!((2.8..3.1).contains(&entry_len), "{entry_len} bytes per entry");
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+
+        /// A large `shift` makes equal sort keys fill several pages.
+        #[test]
+        fn scans_like_a_sorted_list(
+            seed: u64,
+            count in prop_oneof![0..200usize, 5000..40_000usize],
+            key_count in prop_oneof![1..4u64, 100..5000u64],
+            shift in 0..=FINGERPRINT_BITS,
+            run_count in prop_oneof![1..4usize, Just(MAX_RUN_COUNT)],
+        ) {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let mut generate_entry = || PartitionEntry {
+                sort_key: compute_key_group(rng.u64(..key_count)) | rng.u64(..=FINGERPRINT_MASK) >> shift,
+                run_index: rng.usize(..run_count),
+            };
+            let mut entries = Vec::from_iter((0..count).map(|_| generate_entry()));
+            let partition = write_partition(&mut entries, run_count);
+
+            let stored = entries.iter().step_by(count / 20 + 1).map(|entry| entry.sort_key);
+            let fences = partition.fences.iter().map(|fence| u64::from_le_bytes(*fence));
+            let sort_keys = stored.chain(fences).chain((0..20).map(|_| generate_entry().sort_key));
+            let group = compute_key_group(0);
+            for range in sort_keys.map(|it| it..=it).chain([0..=u64::MAX, group..=group | FINGERPRINT_MASK]) {
+                let mut found = Vec::new();
+                partition.scan_entries(range.clone(), |entry| {
+                    found.push(entry);
+                    Ok(())
+                })?;
+                prop_assert!(entries.iter().filter(|entry| range.contains(&entry.sort_key)).eq(&found));
+            }
+        }
+    }
+}

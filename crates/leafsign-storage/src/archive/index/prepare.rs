@@ -1,0 +1,274 @@
+//! Prepares the lookups of a batch, so that they then need neither a probe nor the disk.
+//!
+//! 1. The filters in memory are probed, with the cache misses overlapping.
+//! 2. The read pool decides the requests that no filter covers, and the appender waits for that.
+//! 3. It reads the records of old retries. Those that it has not read after a short wait are *deferred*.
+
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::hint::black_box;
+use std::time::Instant;
+
+use foldhash::{HashMap, HashSet};
+
+use super::RequestIndex;
+use super::filter::Filter;
+use super::read_ahead::{ReadResult, ReadTask};
+use super::read_pool::FinishedRead;
+use super::result_cache::{ListedRecords, RequestKey};
+use super::terms::{Request, mix_bits};
+use super::view::Probe;
+use super::wait_limit::{WAIT_TIMEOUT, WaitLimit};
+use crate::{Result, StorageError};
+
+/// The cache misses of this many requests fit the TLB.
+const PROBE_GROUP_LEN: usize = 64;
+/// A team's further retries are deferred without a read.
+const MAX_TEAM_READ_COUNT: usize = 4096;
+/// The records of this many of the latest segments are assumed to be in the page cache.
+const CACHED_SEGMENT_COUNT: u64 = 8;
+
+/// A request whose lookup follows.
+pub struct PlannedLookup<Id> {
+    pub team_id: u32,
+    pub key_id: u64,
+    pub request_id: Id,
+    /// Whether the caller can answer the request later instead.
+    pub is_deferrable: bool,
+}
+
+/// The deferrable reads that have not finished.
+#[derive(Default)]
+pub struct RetryReads {
+    running: HashSet<RequestKey>,
+    /// By team ID. No count is 0.
+    team_counts: HashMap<u32, usize>,
+    /// The requests of the last batch that have no result yet.
+    deferred: HashSet<RequestKey>,
+    wait_limit: WaitLimit,
+}
+
+#[derive(Clone, Copy)]
+struct HashedLookup {
+    request: RequestKey,
+    team_id: u32,
+    is_deferrable: bool,
+}
+
+/// What memory shows of a request. A later variant overrides an earlier one.
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+enum Presence {
+    Absent,
+    /// A run or a partition has no filter in memory, or only a coarse one that matches.
+    Unknown,
+    /// A run's filter matches.
+    Likely,
+    /// A memtable or a cache matches, so the lookup needs no old part of the disk.
+    Recent,
+}
+
+impl RequestIndex {
+    /// Implements `Archive::prepare_lookups`.
+    pub fn prepare_lookups<Id: AsRef<str>>(
+        &mut self,
+        lookups: impl IntoIterator<Item = PlannedLookup<Id>>,
+    ) -> Result<bool> {
+        self.update_view();
+        self.retry_reads.deferred.clear();
+        if !self.retry_reads.running.is_empty() {
+            self.store_deferrable(self.read_pool.take_finished(None));
+        }
+        let lookups = Vec::from_iter(lookups.into_iter().map(|lookup| {
+            let PlannedLookup { team_id, key_id, request_id, is_deferrable } = lookup;
+            let term = self.hasher.compute_request_term(team_id, request_id.as_ref());
+            HashedLookup { request: (term, key_id), team_id, is_deferrable }
+        }));
+        let (mut required, mut deferrable, mut are_all_absent) = (Vec::new(), Vec::new(), true);
+        for group in lookups.chunks(PROBE_GROUP_LEN) {
+            for (lookup, (probe, presence)) in group.iter().zip(self.probe_memory(group)) {
+                let create_task = |needs_records| ReadTask {
+                    view: self.view.clone(),
+                    probe,
+                    team_id: lookup.team_id,
+                    needs_records,
+                };
+                match (presence, lookup.is_deferrable) {
+                    (Presence::Absent, _) => {
+                        self.results.insert_absent(lookup.request, self.open_memtable.range.start)
+                    }
+                    (Presence::Recent, _) => are_all_absent = false,
+                    (Presence::Likely, true) => deferrable.push(create_task(true)),
+                    (_, is_deferrable) => required.push(create_task(!is_deferrable)),
+                }
+            }
+        }
+        if !required.is_empty() {
+            for (task, result) in self.read_pool.run_required(required)? {
+                match result {
+                    ReadResult::Listed(records) if records.is_empty() => {
+                        // The probe has covered the closed memtables.
+                        self.results.insert_absent(task.get_key(), self.open_memtable.range.start)
+                    }
+                    _ if !task.needs_records => {
+                        deferrable.push(ReadTask { needs_records: true, ..task })
+                    }
+                    result => {
+                        are_all_absent = false;
+                        self.store_result(&task, result);
+                    }
+                }
+            }
+        }
+        are_all_absent &= deferrable.is_empty() && self.placeholders.is_empty();
+        if !deferrable.is_empty() {
+            self.read_retries(deferrable)?;
+        }
+        Ok(are_all_absent)
+    }
+
+    pub fn has_deferred(&self) -> bool {
+        !self.retry_reads.deferred.is_empty()
+    }
+
+    pub fn is_deferred(&self, (team_id, key_id, request_id): Request) -> bool {
+        let term = self.hasher.compute_request_term(team_id, request_id);
+        self.retry_reads.deferred.contains(&(term, key_id))
+    }
+
+    /// Each loop does one step for all of `lookups`, so the CPU overlaps their cache misses.
+    fn probe_memory(&mut self, lookups: &[HashedLookup]) -> Vec<(Probe, Presence)> {
+        let mut results = Vec::from_iter(lookups.iter().map(|lookup| {
+            let ((term, key_id), start) =
+                (lookup.request, self.results.get_absent_end(lookup.request));
+            let end = self.recent_filter.get_search_end(mix_bits(term, key_id));
+            (Probe { term, key_id, offsets: start..end }, Presence::Absent)
+        }));
+        let hashes = Vec::from_iter(results.iter().map(|(it, _)| mix_bits(it.term, it.key_id)));
+        black_box(hashes.iter().fold(0, |sum, &hash| sum ^ self.open_memtable.get_home_slot(hash)));
+        let (view, key_filters) = (&*self.view, self.catalog.filters.key_filters.read());
+        let key_filters = Vec::from_iter(results.iter().map(|(probe, _)| {
+            let is_needed = probe.offsets.start < view.get_indexed_len();
+            key_filters.get(&probe.key_id).map(|it| &**it).filter(|_| is_needed)
+        }));
+        let lines = key_filters.iter().zip(&results);
+        black_box(
+            lines
+                .fold(0, |sum, (it, (probe, _))| sum ^ it.map_or(0, |it| it.load_line(probe.term))),
+        );
+
+        let run_filters = Vec::from_iter(view.runs.iter().map(|_| OnceCell::new()));
+        let mut filter_probes = Vec::new();
+        for (index, (probe, presence)) in results.iter_mut().enumerate() {
+            let Probe { term, key_id, ref offsets } = *probe;
+            if offsets.start == 0 {
+                *self.lookup_counts.entry(key_id).or_default() += 1;
+            }
+            let mut memtables = self.closed_memtables.iter().chain([&self.open_memtable]);
+            if memtables.any(|memtable| {
+                (memtable.range.start < offsets.end && memtable.range.end > offsets.start)
+                    && memtable.find_offsets(hashes[index]).next().is_some()
+            }) {
+                *presence = Presence::Recent;
+                continue;
+            }
+            let (runs, slot) = view.select_runs(probe, key_filters[index]);
+            if slot.partition.is_some() {
+                *presence = Presence::Unknown;
+            }
+            for run_index in slot.list_uncovered(runs) {
+                let run = &view.runs[run_index];
+                match run_filters[run_index].get_or_init(|| run.filters.read()).get(&key_id) {
+                    Some(filter) => filter_probes.push((filter, term, index)),
+                    None if run.find_key(key_id).is_some() => *presence = Presence::Unknown,
+                    None => {}
+                }
+            }
+        }
+        let mut matches = [false; PROBE_GROUP_LEN];
+        Filter::probe_batch(&filter_probes, &mut matches);
+
+        let cached_len = CACHED_SEGMENT_COUNT * self.catalog.segments.segment_len;
+        let cached_start = self.open_memtable.range.end.saturating_sub(cached_len);
+        for (index, (_, presence)) in results.iter_mut().enumerate() {
+            if matches[index] {
+                *presence = Presence::Likely.max(*presence);
+            }
+            if *presence != Presence::Absent
+                && (self.offset_cache.find_offset(hashes[index]) >= Some(cached_start)
+                    || self.results.find_retry(lookups[index].request).is_some())
+            {
+                *presence = Presence::Recent;
+            }
+        }
+        results
+    }
+
+    /// Starts `tasks`, and waits briefly for those of the teams that have few.
+    fn read_retries(&mut self, mut tasks: Vec<ReadTask>) -> Result<()> {
+        let RetryReads { running, team_counts, deferred, wait_limit } = &mut self.retry_reads;
+        let mut awaited = BTreeMap::from_iter(tasks.iter().map(|it| (it.get_key(), it.team_id)));
+        deferred.extend(awaited.keys());
+        tasks.retain(|task| {
+            let count = team_counts.get(&task.team_id).copied().unwrap_or(0);
+            let is_new = count < MAX_TEAM_READ_COUNT && running.insert(task.get_key());
+            if is_new {
+                team_counts.insert(task.team_id, count + 1);
+            }
+            is_new
+        });
+        // A simulation must not depend on the clock.
+        let start_time = self.read_pool.has_threads().then(Instant::now);
+        awaited.retain(|_, team_id| {
+            team_counts.get(team_id).is_some_and(|count| *count <= self.max_awaited_read_count)
+                && start_time.is_none_or(|now| wait_limit.allows_wait(now, *team_id))
+        });
+        self.read_pool.start_deferrable(tasks)?;
+        let deadline = start_time.map(|time| time + WAIT_TIMEOUT);
+        while awaited.keys().any(|request| self.retry_reads.running.contains(request))
+            && deadline.is_none_or(|deadline| Instant::now() < deadline)
+        {
+            self.store_deferrable(self.read_pool.take_finished(deadline));
+        }
+        if let Some(start_time) = start_time.filter(|_| !awaited.is_empty()) {
+            let (now, team_ids) = (Instant::now(), BTreeSet::from_iter(awaited.into_values()));
+            self.retry_reads.wait_limit.record_wait(now, now - start_time, team_ids);
+        }
+        Ok(())
+    }
+
+    fn store_deferrable(&mut self, reads: Vec<FinishedRead>) {
+        for (task, result) in reads {
+            let RetryReads { running, team_counts, .. } = &mut self.retry_reads;
+            running.remove(&task.get_key());
+            let count = team_counts.remove(&task.team_id).expect("the read was counted") - 1;
+            team_counts.extend((count > 0).then_some((task.team_id, count)));
+            // The lookup would wait for the rebuild of the run, and with it every other request.
+            let awaits_rebuild = matches!(result, ReadResult::Failed(StorageError::Corrupt { .. }))
+                && self.catalog.start_rebuilds();
+            if !awaits_rebuild && task.view.content_version == self.view.content_version {
+                self.retry_reads.deferred.remove(&task.get_key());
+                self.store_result(&task, result);
+            }
+        }
+    }
+
+    fn store_result(&mut self, task: &ReadTask, result: ReadResult) {
+        let listed = match result {
+            ReadResult::Listed(records) => {
+                ListedRecords { end: task.view.get_indexed_len(), records }
+            }
+            // The lookup then searches all runs by itself.
+            ReadResult::LikelyRetry | ReadResult::Failed(_) => ListedRecords::default(),
+        };
+        if !self.results.has_retries() {
+            self.repair_count = self.catalog.get_repair_count();
+        }
+        self.results.insert_retry(task.get_key(), listed);
+    }
+}
+
+impl ReadTask {
+    fn get_key(&self) -> RequestKey {
+        (self.probe.term, self.probe.key_id)
+    }
+}
