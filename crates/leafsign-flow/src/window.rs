@@ -97,6 +97,11 @@ impl DelayWindow {
         self.limit.saturating_sub(self.in_flight)
     }
 
+    /// Returns the delay of the latest completion.
+    pub fn get_last_delay(&self) -> Duration {
+        self.last_delay
+    }
+
     pub fn get_target_delay(&self) -> Duration {
         self.target_delay
     }

@@ -192,11 +192,19 @@ impl Engine {
     }
 
     /// Returns whether a sign request would be queued. `hash_token` runs only during overload.
-    pub fn admit_sign_request(&self, hash_token: impl FnOnce() -> Option<TokenHash>) -> bool {
+    pub fn admit_sign_request(
+        &self,
+        connection_id: u64,
+        hash_token: impl FnOnce() -> Option<TokenHash>,
+    ) -> bool {
         let Some(token_hash) = self.is_overloaded.load(Relaxed).then(hash_token).flatten() else {
             return true;
         };
-        self.state.lock().core.admit_sign_request(SystemClock.get_monotonic_time(), &token_hash)
+        self.state.lock().core.admit_sign_request(
+            SystemClock.get_monotonic_time(),
+            connection_id,
+            &token_hash,
+        )
     }
 
     pub fn set_handshakes_waiting(&self, are_waiting: bool) {

@@ -45,6 +45,11 @@ pub(crate) fn start_poll(deadline: Instant) {
     WRITTEN_BYTES.set(0);
 }
 
+/// Returns whether the current poll has stopped reading at its limit, so that input may remain.
+pub(crate) fn is_reading_limited() -> bool {
+    READ_BYTES.get() >= MAX_POLL_BYTES
+}
+
 /// `operation` returns its count of bytes. It runs unless `total_bytes` has reached the limit.
 fn poll_metered(
     total_bytes: &'static LocalKey<Cell<usize>>,

@@ -1,6 +1,6 @@
 //! Fair admission: no client can fill the signer's queues or take another client's share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use leafsign_protocol::admin::TokenRole;
@@ -10,6 +10,7 @@ use super::Call;
 
 /// How long after its last use the ledger's acceptance of a token is remembered.
 const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Most tokens remembered. Only tokens that the ledger accepted enter the table.
 const MAX_TOKEN_COUNT: usize = 65_536;
 /// The requests that light clients share.
@@ -77,7 +78,9 @@ impl FairBudget {
 
 #[derive(Clone, Debug)]
 pub(super) struct Admission {
-    tokens: BTreeMap<TokenHash, KnownToken>,
+    /// Nothing depends on its order.
+    tokens: HashMap<TokenHash, KnownToken>,
+    next_expiry_at: Duration,
     /// Requests with unknown tokens have their own budget, so a flood of them displaces no team.
     known_budget: FairBudget,
     unknown_budget: FairBudget,
@@ -96,7 +99,8 @@ struct KnownToken {
 impl Admission {
     pub fn new(capacity: u64) -> Self {
         Self {
-            tokens: BTreeMap::new(),
+            tokens: HashMap::new(),
+            next_expiry_at: Duration::ZERO,
             known_budget: FairBudget::new(capacity),
             unknown_budget: FairBudget::new(capacity),
             unknown_counts: BTreeMap::new(),
@@ -117,6 +121,13 @@ impl Admission {
     /// `client` is from [`Self::find_client`].
     pub fn has_room(&self, client: Client) -> bool {
         self.known_budget.has_room(client, 1)
+    }
+
+    /// Returns the group of an unknown token that has requests on this connection.
+    pub fn find_group(&self, connection_id: u64, token_hash: &TokenHash) -> Option<Client> {
+        list_groups(connection_id).find(|group| {
+            self.unknown_counts.get(group).is_some_and(|counts| counts.contains_key(token_hash))
+        })
     }
 
     /// An unknown token stays in its group while it has requests. Otherwise it joins the first group
@@ -193,7 +204,10 @@ impl Admission {
     }
 
     pub fn expire_tokens(&mut self, now: Duration) {
-        self.tokens.retain(|_, token| now < token.accepted_at + TOKEN_LIFETIME);
+        if now >= self.next_expiry_at {
+            self.next_expiry_at = now + EXPIRY_INTERVAL;
+            self.tokens.retain(|_, token| now < token.accepted_at + TOKEN_LIFETIME);
+        }
     }
 
     /// Each of a connection's `n` tokens may hold `1 / n` of what remains free. So the bursts of `n`

@@ -39,6 +39,9 @@ const MAX_TARGET_DELAY: Duration = LEDGER_TIMEOUT.checked_div(2).unwrap();
 const MAX_BATCH_BYTES: usize = 60 << 10;
 /// A window that left as one batch would have room only once per round trip.
 const BATCHES_PER_WINDOW: usize = 4;
+/// During overload, the work that waits for the cores. Teams without a backlog pass it, so the others
+/// wait several times as long.
+const OVERLOAD_SIGNING_BACKLOG: Duration = Duration::from_millis(30);
 /// Batches that may leave at once after a quiet period, so that random arrivals are not delayed.
 const BATCH_BURST_COUNT: u32 = 16;
 
@@ -49,6 +52,8 @@ pub(super) struct Submissions {
     batch_tokens: TokenBucket,
     /// Whether the current input has queued a light client's request.
     has_light_request: bool,
+    /// Whether a caller has left a request in the queue since the last check.
+    has_abandoned_request: bool,
     pub held: HeldRequests,
     admin_queue: AdminQueue,
     /// Unanswered submissions by sequence number.
@@ -84,6 +89,7 @@ impl Submissions {
             )),
             batch_tokens: TokenBucket::new(config.batch_interval, BATCH_BURST_COUNT),
             has_light_request: false,
+            has_abandoned_request: false,
             held: HeldRequests::default(),
             admin_queue: AdminQueue::default(),
             in_flight: BTreeMap::new(),
@@ -100,12 +106,13 @@ impl Submissions {
         !self.stage.queue.is_empty() && self.get_max_batch_bytes() == 0
     }
 
-    /// Removes and returns the requests that `is_removed` accepts, except those at the ledger.
+    /// Removes and returns the requests whose callers have gone, except those at the ledger.
     pub fn remove_requests(
         &mut self,
         is_removed: impl Fn(&PendingRequest) -> bool,
     ) -> Vec<PendingRequest> {
         let mut removed = self.stage.queue.remove_items(&is_removed);
+        self.has_abandoned_request |= !removed.is_empty();
         removed.extend(self.held.remove_requests(is_removed));
         removed
     }
@@ -119,6 +126,16 @@ impl Submissions {
 
     fn queue_request(&mut self, pending: PendingRequest) {
         self.queue_call(vec![pending]);
+    }
+
+    /// Returns the time in which the cores must be able to sign all requests past this stage.
+    fn get_binding_horizon(&self, now: Duration) -> Duration {
+        let window = &self.stage.window;
+        match self.stage.is_overloaded(now) {
+            true => (window.get_last_delay() * 5 / 4 + OVERLOAD_SIGNING_BACKLOG)
+                .min(window.get_target_delay()),
+            false => window.get_target_delay(),
+        }
     }
 
     /// Returns 0 while the window has so little room that headers would dominate a batch.
@@ -146,13 +163,14 @@ impl Core {
     pub(super) fn list_submission_metrics(&self) -> [StageMetrics; 3] {
         let Submissions { stage: Stage { queue, window, .. }, held, .. } = &self.submissions;
         let queued_count = held.count_requests();
+        let horizon = self.submissions.get_binding_horizon(self.previous_time.monotonic);
         [
             window.get_metrics("ledger_bytes", queue.len()),
             StageMetrics { name: "held_requests", queued_count, ..StageMetrics::default() },
             StageMetrics {
                 name: "binding_requests",
                 in_flight: self.admission.get_admitted_count() - queued_count - queue.len(),
-                limit: self.signing.estimate_capacity(window.get_target_delay()),
+                limit: self.signing.estimate_capacity(horizon),
                 ..StageMetrics::default()
             },
         ]
@@ -214,11 +232,11 @@ impl Core {
     }
 
     /// Binding a request that the cores cannot sign in time would waste its leaf. So the requests
-    /// past this stage are limited to what the cores sign in the ledger's target delay. A client
+    /// past this stage are limited to what the cores sign within the binding horizon. A client
     /// within its equal share of that is exempt, and so never waits for another's excess.
     fn take_batch(&mut self, now: Duration) -> Vec<PendingRequest> {
         let (submissions, admission) = (&mut self.submissions, &self.admission);
-        let capacity = self.signing.estimate_capacity(submissions.stage.window.get_target_delay());
+        let capacity = self.signing.estimate_capacity(submissions.get_binding_horizon(now));
         let unqueued_count = admission.get_admitted_count() - submissions.held.count_requests();
         let (max_byte_count, queue) =
             (submissions.get_max_batch_bytes(), &mut submissions.stage.queue);
@@ -235,10 +253,20 @@ impl Core {
 
     /// Returns whether a sign request with this token would be queued. If not, the driver refuses
     /// it without reading it.
-    pub fn admit_sign_request(&mut self, now: Duration, token_hash: &TokenHash) -> bool {
-        self.find_client(token_hash).is_none_or(|client| {
-            self.submissions.stage.admit_item(now, client) && self.admission.has_room(client)
-        })
+    ///
+    /// The first request of an unknown token is always queued, since its answer names the team.
+    pub fn admit_sign_request(
+        &mut self,
+        now: Duration,
+        connection_id: u64,
+        token_hash: &TokenHash,
+    ) -> bool {
+        let (admission, stage) = (&self.admission, &mut self.submissions.stage);
+        match admission.find_client(token_hash) {
+            Some(client) => stage.admit_item(now, client) && admission.has_room(client),
+            None => (admission.find_group(connection_id, token_hash))
+                .is_none_or(|group| stage.admit_item(now, group)),
+        }
     }
 
     /// Whether [`Self::admit_sign_request`] can return false.
@@ -251,6 +279,10 @@ impl Core {
     /// Their callers then get a refusal instead of a timeout, which would cost many their connection.
     fn shed_requests(&mut self, now: Duration) -> Vec<PendingRequest> {
         let stage = &mut self.submissions.stage;
+        // A request that has waited in a socket is cancelled before its deadline here.
+        if std::mem::take(&mut self.submissions.has_abandoned_request) {
+            stage.record_excess(now);
+        }
         if stage.window.detect_stall(now)
             || self.replicas.get_home().is_none()
             || self.session.get_fencing_token().is_none()

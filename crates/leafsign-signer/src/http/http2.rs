@@ -29,6 +29,8 @@ use super::budgets::WIDE_WINDOW_BYTES;
 use super::cork::Cork;
 use super::refusals::RefusalQueue;
 use super::requests::{Connection, MAX_HEADER_BYTES};
+use super::shedding::{InputBacklog, SheddingStream};
+use crate::metered_socket::is_reading_limited;
 
 const INITIAL_WINDOW_BYTES: u32 = 128 << 10;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
@@ -69,7 +71,10 @@ async fn serve_streams(
     stream: &Cork<impl AsyncRead + AsyncWrite + Unpin>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), h2::Error> {
+    let shedding = SheddingStream::new(stream, connection);
     let handshake = h2::server::Builder::new()
+        // Only a request that does not use the table can be shed. Most fields that fill it never recur.
+        .header_table_size(0)
         .max_header_list_size(MAX_HEADER_BYTES)
         .max_concurrent_streams(MAX_STREAM_COUNT)
         .max_frame_size(MAX_FRAME_BYTES)
@@ -78,7 +83,7 @@ async fn serve_streams(
         .max_local_error_reset_streams(Some(MAX_ERROR_RESET_COUNT))
         .initial_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(INITIAL_WINDOW_BYTES)
-        .handshake(stream);
+        .handshake(&shedding);
     let mut shutdown = pin!(shutdown.fuse());
     let mut protocol = tokio::select! {
         protocol = handshake => protocol?,
@@ -86,6 +91,7 @@ async fn serve_streams(
     };
     let mut streams = FuturesUnordered::new();
     let mut refusals = RefusalQueue::new(connection);
+    let mut backlog = InputBacklog::default();
     let (mut is_window_wide, mut has_had_request) = (false, false);
     poll_fn(|context| {
         if shutdown.as_mut().poll(context).is_ready() {
@@ -102,15 +108,22 @@ async fn serve_streams(
                 protocol.set_target_window_size(WIDE_WINDOW_BYTES);
             }
             if request_count == MAX_POLL_REQUEST_COUNT {
+                backlog.record_poll(true, shedding.get_reset_count());
                 context.waker().wake_by_ref();
                 return Poll::Pending;
             }
+            shedding.set_mode(backlog.choose_mode(refusals.needs_shedding()));
             // This also writes what the streams have queued.
             let (mut request, sender) = match protocol.poll_accept(context) {
                 Poll::Ready(Some(accepted)) => accepted?,
                 Poll::Ready(None) => return Poll::Ready(Ok(())),
+                Poll::Pending if shedding.resume_reading() => continue,
                 Poll::Pending => {
-                    refusals.schedule_wakeup(context);
+                    backlog.record_poll(is_reading_limited(), shedding.get_reset_count());
+                    if let Poll::Ready(Err(_)) = shedding.poll_refusals(context) {
+                        return Poll::Ready(Ok(()));
+                    }
+                    refusals.schedule_wakeup(context, shedding.get_due_times());
                     return Poll::Pending;
                 }
             };

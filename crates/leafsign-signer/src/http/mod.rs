@@ -23,6 +23,7 @@ mod refusals;
 mod registry;
 mod requests;
 mod router;
+mod shedding;
 mod signatures;
 mod teams;
 

@@ -2,7 +2,8 @@
 //!
 //! A signer then refuses several requests for each that it serves, so a refusal has no future, timer
 //! or encoding of its own. A system call would cost more than all the rest, so a connection that has
-//! been refused is served only once per `BATCH_INTERVAL`.
+//! been refused is served only once per `BATCH_INTERVAL`. Once a connection has several refusals
+//! waiting, [`shedding`](super::shedding) takes the further ones.
 
 use std::collections::VecDeque;
 use std::pin::Pin;
@@ -20,12 +21,15 @@ use super::account::{Charge, ReplyBuffer};
 use super::problem::PROBLEM_JSON;
 use super::requests::{Connection, REFUSAL_DELAY};
 use crate::core::create_overload_problem;
+use crate::metered_socket::is_reading_limited;
 
 const BATCH_INTERVAL: Duration = REFUSAL_DELAY.checked_div(10).unwrap();
+/// With this many refusals waiting, more are likely enough to look for them in each request.
+const MIN_SHEDDING_COUNT: usize = 4;
 /// The memory of a stream whose head and body were dropped.
 const STREAM_BYTES: u64 = 512;
 
-static BODY: LazyLock<Vec<u8>> = LazyLock::new(|| {
+pub(super) static REFUSAL_BODY: LazyLock<Vec<u8>> = LazyLock::new(|| {
     serde_json::to_vec(&create_overload_problem()).expect("a problem has a JSON encoding")
 });
 
@@ -33,8 +37,8 @@ pub(super) struct RefusalQueue<'a> {
     connection: &'a Connection,
     /// Each with the time of its response.
     streams: VecDeque<(Instant, SendResponse<ReplyBuffer>, Charge)>,
-    /// The time of the first refusal in the current poll.
-    refused_at: Option<Instant>,
+    /// The due time of the last refusal before the latest pause.
+    paused_for: Option<Instant>,
     timer: Option<Pin<Box<Sleep>>>,
     /// Whether the connection does nothing until `timer` expires.
     is_paused: bool,
@@ -45,7 +49,7 @@ impl<'a> RefusalQueue<'a> {
         Self {
             connection,
             streams: VecDeque::new(),
-            refused_at: None,
+            paused_for: None,
             timer: None,
             is_paused: false,
         }
@@ -53,9 +57,13 @@ impl<'a> RefusalQueue<'a> {
 
     /// Takes a stream whose request has arrived whole.
     pub fn push_stream(&mut self, sender: SendResponse<ReplyBuffer>) {
-        let due_at = *self.refused_at.get_or_insert_with(Instant::now) + REFUSAL_DELAY;
+        let due_at = Instant::now() + REFUSAL_DELAY;
         let charge = self.connection.account.create_charge(STREAM_BYTES);
         self.streams.push_back((due_at, sender, charge));
+    }
+
+    pub fn needs_shedding(&self) -> bool {
+        self.streams.len() >= MIN_SHEDDING_COUNT
     }
 
     /// Returns `Pending` while the connection is paused. Otherwise it sends the refusals that are due.
@@ -77,15 +85,29 @@ impl<'a> RefusalQueue<'a> {
         Poll::Ready(())
     }
 
-    /// Ends a poll of the connection, and pauses it if that poll refused a request.
-    pub fn schedule_wakeup(&mut self, context: &mut Context<'_>) {
-        let Some(&(due_at, ..)) = self.streams.front() else {
+    /// Ends a poll of the connection. It pauses one that has a new refusal, but only once its socket is
+    /// empty: requests that wait there could not be refused in time. `shed_times` are the due times of
+    /// the first and the last request that was shed.
+    pub fn schedule_wakeup(
+        &mut self,
+        context: &mut Context<'_>,
+        shed_times: Option<(Instant, Instant)>,
+    ) {
+        let own_times =
+            self.streams.front().zip(self.streams.back()).map(|(first, last)| (first.0, last.0));
+        let times = own_times.into_iter().chain(shed_times);
+        let Some((first_due_at, last_due_at)) =
+            times.reduce(|own, shed| (own.0.min(shed.0), own.1.max(shed.1)))
+        else {
             self.timer = None;
             return;
         };
-        let pause_end = self.refused_at.take().map(|refused_at| refused_at + BATCH_INTERVAL);
-        self.is_paused = pause_end.is_some();
-        let deadline = pause_end.unwrap_or(due_at);
+        self.is_paused =
+            !is_reading_limited() && self.paused_for.replace(last_due_at) < Some(last_due_at);
+        let now = Instant::now();
+        // A refusal that is overdue waits for room in the socket.
+        let deadline =
+            if self.is_paused || first_due_at <= now { now + BATCH_INTERVAL } else { first_due_at };
         let timer = self.timer.get_or_insert_with(|| Box::pin(sleep_until(deadline)));
         timer.as_mut().reset(deadline);
         if timer.as_mut().poll(context).is_ready() {
@@ -99,6 +121,6 @@ fn send_refusal(mut sender: SendResponse<ReplyBuffer>, charge: Charge) -> Result
     *head.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
     head.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(PROBLEM_JSON));
     head.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
-    let body = ReplyBuffer::new(Bytes::from_static(&BODY), charge, None);
+    let body = ReplyBuffer::new(Bytes::from_static(&REFUSAL_BODY), charge, None);
     sender.send_response(head, false)?.send_data(body, true)
 }

@@ -25,6 +25,7 @@ use super::headers::find_bearer_token;
 use super::linger::{LingeringBody, RequestBody};
 use super::problem::ApiError;
 use super::router::create_router;
+use super::shedding::Admission;
 use super::signatures::{SignCall, SignatureFormat};
 use crate::core::create_overload_problem;
 
@@ -90,7 +91,7 @@ impl Connection {
         let active_at = self.server.started_at.elapsed();
         self.active_at_us.store(active_at.as_micros() as u64, Relaxed);
         self.has_had_request.store(true, Relaxed);
-        self.server.api.engine.admit_sign_request(|| {
+        self.server.api.engine.admit_sign_request(self.account.number, || {
             let is_sign = classify_path(request.uri().path()) == Some("sign");
             find_bearer_token(request.headers()).filter(|_| is_sign).map(TokenHash::from_token)
         })
@@ -169,6 +170,17 @@ impl Connection {
     }
 }
 
+impl Admission for Connection {
+    fn is_admitted(&self, authorization: &str) -> bool {
+        let hash_token = || authorization.strip_prefix("Bearer ").map(TokenHash::from_token);
+        self.server.api.engine.admit_sign_request(self.account.number, hash_token)
+    }
+
+    fn count_refusals(&self, refusal_count: usize) {
+        self.server.api.metrics.count_refused_requests(refusal_count);
+    }
+}
+
 fn buffer_response(response: Response<Body>, charge: Charge) -> Response<ReplyBuffer> {
     let (mut head, body) = response.into_parts();
     let body =
@@ -197,7 +209,7 @@ fn get_head_len<B>(request: &Request<B>) -> u64 {
 }
 
 /// Returns the `operation` label of a path under `/v1`.
-fn classify_path(path: &str) -> Option<&'static str> {
+pub(super) fn classify_path(path: &str) -> Option<&'static str> {
     let key_route =
         path.strip_prefix("/v1/")?.strip_prefix("keys/").and_then(|rest| rest.split_once('/'));
     Some(match key_route {

@@ -50,6 +50,8 @@ struct Model {
     bottleneck: Bottleneck,
     on_timeout: OnTimeout,
     max_attempt_count: usize,
+    /// By the index of a call.
+    choose_team: fn(usize) -> u8,
     now_ms: u64,
     signers: Vec<Harness>,
     calls: Vec<Call>,
@@ -73,6 +75,7 @@ impl Model {
             bottleneck,
             on_timeout,
             max_attempt_count,
+            choose_team: |index| if index.is_multiple_of(200) { LIGHT_TEAM } else { 1 },
             now_ms: 0,
             signers: vec![Harness::start_with_capacity(8192); SIGNER_COUNT],
             calls: Vec::new(),
@@ -87,14 +90,14 @@ impl Model {
         }
     }
 
-    /// Offers `load_percent` of the capacity. One call in 200 is from `LIGHT_TEAM`.
+    /// Offers `load_percent` of the capacity. By default one call in 200 is from `LIGHT_TEAM`.
     fn run_load(&mut self, load_percent: usize, duration_ms: u64) {
         for _ in 0..duration_ms {
             let count_calls = |time_ms| time_ms as usize * CAPACITY * load_percent / 100;
             for _ in count_calls(self.now_ms)..count_calls(self.now_ms + 1) {
                 self.timers.insert((self.now_ms, self.calls.len()));
                 self.calls.push(Call {
-                    team: if self.calls.len().is_multiple_of(200) { LIGHT_TEAM } else { 1 },
+                    team: (self.choose_team)(self.calls.len()),
                     started_ms: self.now_ms,
                     latency_ms: None,
                     attempt_count: 0,
@@ -130,7 +133,11 @@ impl Model {
         self.attempts.push((call_index, signer_index));
         let (request, signer) =
             (create_request(call.team, call_index as u64), &mut self.signers[signer_index]);
-        if !signer.core.admit_sign_request(signer.time.monotonic, &request.token_hash) {
+        if !signer.core.admit_sign_request(
+            signer.time.monotonic,
+            call.team.into(),
+            &request.token_hash,
+        ) {
             call.attempt_ids.pop();
             return self.schedule_attempt(call_index, REFUSAL_DELAY_MS + REFUSAL_BACKOFF_MS);
         }
@@ -285,4 +292,16 @@ fn goodput_stays_at_capacity_under_triple_load() {
         let limit_ms = if bottleneck == Bottleneck::Cores { 120 } else { 350 };
         assert!(light_calls.all(|call| call.latency_ms.is_some_and(|ms| ms < limit_ms)), "{case}");
     }
+}
+
+/// The light teams pass the busy one's requests, which must still be signed well before their timeout.
+#[test]
+fn busy_team_is_answered_in_time_while_light_teams_take_most_of_the_capacity() {
+    let mut model = Model::new(Bottleneck::Cores, OnTimeout::Cancel, 1);
+    model.choose_team = |index| if index % 7 == 0 { 2 + (index / 7 % 200) as u8 } else { 1 };
+    model.run_load(500, 5000);
+    let busy_calls = model.list_calls(3000..4500).filter(|call| call.team == 1);
+    let latencies_ms = Vec::from_iter(busy_calls.filter_map(|call| call.latency_ms));
+    let (count, max_ms) = (latencies_ms.len(), latencies_ms.iter().max().copied());
+    assert!(count >= 1500 * CAPACITY / 4 && max_ms < Some(400), "{count} answers in {max_ms:?} ms");
 }

@@ -50,7 +50,8 @@ fn refuses_a_request_unread_once_its_team_has_filled_its_share() {
     harness.request(1, 2..502);
     let now = harness.time.monotonic;
     assert!(harness.core.is_overloaded() && harness.problems.is_empty());
-    let verdicts = [1, 2].map(|team| harness.core.admit_sign_request(now, &TokenHash([team; 32])));
+    let verdicts = [1, 2]
+        .map(|team| harness.core.admit_sign_request(now, team.into(), &TokenHash([team; 32])));
     assert_eq!(verdicts, [false, true]);
 }
 
@@ -273,4 +274,79 @@ fn refuses_a_held_request_in_time_if_each_probe_is_slow() {
         batches.iter().for_each(|batch| harness.refuse(batch, &Refusal::TreeNotReady));
     }
     assert!(harness.problems[&0].detail.contains("next tree"), "{:?}", harness.problems);
+}
+
+/// For `duration_ms`, the cores sign nothing, and team 1's callers leave 100 ms after their requests arrive.
+fn cancel_queued_requests(harness: &mut Harness, duration_ms: u64) {
+    for _ in 0..duration_ms / 100 {
+        let first_id = harness.time.monotonic.as_millis() as u64 * 100 + 10_000;
+        let call_ids = first_id..first_id + 4000;
+        harness.request(1, call_ids.clone());
+        harness.take_batches().iter().for_each(|batch| harness.bind(batch));
+        harness.advance_ms(100);
+        harness.handle_input(Input::Abandon(call_ids.map(CallId).collect()));
+        harness.take_batches().iter().for_each(|batch| harness.bind(batch));
+    }
+}
+
+fn is_admitted(harness: &mut Harness, team: u8) -> bool {
+    harness.core.admit_sign_request(harness.time.monotonic, team.into(), &TokenHash([team; 32]))
+}
+
+/// Requests that have waited in a socket never reach their deadline in the core.
+#[test]
+fn cancellations_of_queued_requests_are_an_overload() {
+    let mut harness = Harness::start_with_capacity(8192);
+    harness.sign_once(1, 0);
+    cancel_queued_requests(&mut harness, 800);
+    assert!(!harness.core.is_overloaded());
+    cancel_queued_requests(&mut harness, 1200);
+    assert!(harness.core.is_overloaded());
+    harness.advance_ms(500);
+    assert!(!harness.core.is_overloaded());
+}
+
+#[test]
+fn overload_refuses_an_unknown_token_only_while_it_has_a_backlog() {
+    let mut harness = Harness::start_with_capacity(8192);
+    harness.sign_once(1, 0);
+    cancel_queued_requests(&mut harness, 2000);
+    assert!(is_admitted(&mut harness, 2));
+    harness.request(2, 1..900);
+    assert_eq!([2, 3].map(|team| is_admitted(&mut harness, team)), [false, true]);
+}
+
+#[test]
+fn token_of_a_login_counts_toward_its_team_from_its_first_request() {
+    let (mut harness, token_hash) = (Harness::start(), TokenHash([9; 32]));
+    let login = login::Login {
+        audiences: Vec::new(),
+        claims: Attributes::default(),
+        team: None,
+        token_hash,
+    };
+    harness.handle_input(Input::Admin {
+        connection_id: 1,
+        call_id: CallId(1),
+        token_hash: login.hash_subject(),
+        request: admin::AdminRequest::LogIn(login),
+        identity: None,
+    });
+    let [(slot, sequence, signer::SignerCommand::Admin { operation_id, .. })] =
+        harness.take_commands()[..]
+    else {
+        panic!("expected one admin command");
+    };
+    assert_eq!(harness.core.find_client(&token_hash), None);
+    let owner = signer::TokenOwner { team_id: TeamId(7), role: admin::TokenRole::Signer };
+    let result = Ok(admin::AdminReply::LoginRules(Vec::new()));
+    harness.answer(
+        slot,
+        sequence,
+        signer::Outcome::Admin { operation_id, result, token_owner: Appended(Some(owner)) },
+    );
+    assert_eq!(
+        harness.core.find_client(&token_hash),
+        Some(leafsign_signer::core::Client::Team(TeamId(7)))
+    );
 }

@@ -1,6 +1,6 @@
 //! The ledger's answers to submissions.
 
-use leafsign_protocol::admin::AdminReply;
+use leafsign_protocol::admin::{AdminReply, AdminRequest};
 use leafsign_protocol::http::Problem;
 use leafsign_protocol::signer::{MarkTag, Outcome, Readiness, SignResult, TokenOwner};
 use leafsign_protocol::{ErrorCode, Mark, Refusal, Slot, TokenHash, is_mutant};
@@ -62,9 +62,12 @@ impl Core {
                 Outcome::Admin { result: Err(Refusal::TreeNotReady), .. },
             ) => self.submissions.add_entry(InFlight { payload, ..entry }),
             (
-                Payload::Admin { call, operation_id, token_hash, .. },
+                Payload::Admin { call, operation_id, token_hash, request, .. },
                 Outcome::Admin { operation_id: answered_id, result, token_owner },
             ) if answered_id == operation_id => {
+                if let (AdminRequest::LogIn(login), Ok(_)) = (&*request, &result) {
+                    self.record_token_status(login.token_hash, None, token_owner.0, context);
+                }
                 self.handle_admin_result(call, token_hash, result, token_owner.0, context);
             }
             (Payload::Session(_), Outcome::SessionOpen { session_id, fencing_token })

@@ -1,0 +1,337 @@
+//! The state of a [`SheddingStream`](super::SheddingStream), without I/O.
+
+use std::collections::VecDeque;
+use std::sync::LazyLock;
+
+use bytes::{Buf, BytesMut};
+use tokio::io::ReadBuf;
+use tokio::time::Instant;
+
+use super::super::problem::PROBLEM_JSON;
+use super::super::refusals::REFUSAL_BODY;
+use super::super::requests::{REFUSAL_DELAY, classify_path};
+use super::Mode;
+use super::frames::{
+    ACK, DATA, END_HEADERS, END_STREAM, FrameHeader, FrameTracker, HEADER_LEN, HEADERS, MAX_VALUE,
+    RST_STREAM, SETTINGS, WINDOW_UPDATE, append_frame,
+};
+use super::head::Head;
+
+const PREFACE_LEN: usize = 24;
+/// The window of a connection and of a stream before any frame changes it.
+const DEFAULT_WINDOW_BYTES: u32 = 65_535;
+const INITIAL_WINDOW_SETTING: [u8; 2] = [0, 4];
+/// The most that `h2` holds of the client's connection window. It gets more below half of this.
+const MAX_GRANTED_BYTES: u32 = 1 << 20;
+/// A longer frame passes uninspected.
+const MAX_INSPECTED_BYTES: usize = 4 << 10;
+/// A longer upload is left to `h2`. Some clients fail if a response arrives during their upload.
+const MAX_BODY_BYTES: u32 = 16 << 10;
+/// A client at its limit of streams would wait, so refusals beyond this many are sent at once.
+/// At twice as many, the client does not read, and `h2` applies its limits.
+const MAX_DELAYED_COUNT: usize = 2048;
+/// The admission of a request counts only those that `h2` has delivered. So while some are shed,
+/// reading stops after this many others.
+const MAX_UNDELIVERED_COUNT: usize = 4;
+const NO_ERROR: u32 = 0;
+const REFUSED_STREAM: u32 = 7;
+
+/// `:status`, `content-type` and `retry-after`, with names from the static table and no insertion.
+static REFUSAL_HEAD: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let content_type = [&[0x0f, 0x10, PROBLEM_JSON.len() as u8], PROBLEM_JSON.as_bytes()].concat();
+    [&b"\x08\x03503"[..], &content_type, b"\x0f\x26\x011"].concat()
+});
+
+pub struct Filter {
+    /// What the client has sent, and `h2` has not read.
+    pub input: BytesMut,
+    /// The next bytes from the client that go to `h2`, and those that are discarded. One is 0.
+    pub passed_len: usize,
+    discarded_len: usize,
+    expects_continuation: bool,
+    /// The rest of a WINDOW_UPDATE for `h2`.
+    grant: BytesMut,
+    pub mode: Mode,
+    /// Resets by the client so far.
+    pub reset_count: u64,
+    pub undelivered_count: usize,
+    /// The highest IDs that the client has opened, and that `h2` has seen.
+    last_stream_id: u32,
+    last_passed_id: u32,
+    /// In order of their IDs and of their times.
+    refusals: VecDeque<Refusal>,
+    /// Discarded body bytes, which the client must get back for its send window.
+    discarded_body_len: u32,
+    /// The client's connection window is the sum of these two and of the bodies of `refusals`.
+    granted_bytes: u32,
+    spare_bytes: u32,
+    stream_window_bytes: u32,
+    /// Of the frames that `h2` writes.
+    tracker: FrameTracker,
+    /// After it acknowledges settings, the next header block may have to announce a table size.
+    must_h2_send_headers: bool,
+}
+
+struct Refusal {
+    stream_id: u32,
+    due_at: Instant,
+    state: StreamState,
+}
+
+#[derive(Eq, PartialEq)]
+enum StreamState {
+    Receiving,
+    Received,
+    Reset,
+}
+
+impl Filter {
+    pub fn new() -> Self {
+        Self {
+            input: BytesMut::new(),
+            passed_len: PREFACE_LEN,
+            discarded_len: 0,
+            expects_continuation: false,
+            grant: BytesMut::new(),
+            mode: Mode::Off,
+            reset_count: 0,
+            undelivered_count: 0,
+            last_stream_id: 0,
+            last_passed_id: 0,
+            refusals: VecDeque::new(),
+            discarded_body_len: 0,
+            granted_bytes: DEFAULT_WINDOW_BYTES,
+            spare_bytes: 0,
+            stream_window_bytes: DEFAULT_WINDOW_BYTES,
+            tracker: FrameTracker::default(),
+            must_h2_send_headers: true,
+        }
+    }
+
+    /// Moves the frames for `h2` from `input` to `buffer`. `is_admitted` gets an `Authorization` value.
+    pub fn move_input(&mut self, buffer: &mut ReadBuf<'_>, is_admitted: impl Fn(&str) -> bool) {
+        loop {
+            let grant_len = self.grant.len().min(buffer.remaining());
+            buffer.put_slice(&self.grant[..grant_len]);
+            self.grant.advance(grant_len);
+            let passed_len = self.passed_len.min(self.input.len()).min(buffer.remaining());
+            let discarded_len = self.discarded_len.min(self.input.len());
+            buffer.put_slice(&self.input[..passed_len]);
+            self.input.advance(passed_len + discarded_len);
+            self.passed_len -= passed_len;
+            self.discarded_len -= discarded_len;
+            if buffer.remaining() == 0 || self.passed_len + self.discarded_len > 0 {
+                return;
+            } else if self.is_grant_due() {
+                let increment = self.spare_bytes.min(MAX_GRANTED_BYTES - self.granted_bytes);
+                self.spare_bytes -= increment;
+                self.granted_bytes += increment;
+                append_frame(&mut self.grant, WINDOW_UPDATE, 0, 0, &increment.to_be_bytes());
+            } else if self.awaits_delivery() || !self.start_frame(&is_admitted) {
+                return;
+            }
+        }
+    }
+
+    /// Whether `h2` has a WINDOW_UPDATE to read, even if the client sends nothing.
+    pub fn is_grant_due(&self) -> bool {
+        let is_at_boundary =
+            self.passed_len + self.discarded_len == 0 && !self.expects_continuation;
+        is_at_boundary && self.spare_bytes > 0 && self.granted_bytes < MAX_GRANTED_BYTES / 2
+    }
+
+    /// Whether reading waits until `undelivered_count` is reset.
+    pub fn awaits_delivery(&self) -> bool {
+        self.undelivered_count >= MAX_UNDELIVERED_COUNT && self.passed_len == 0
+    }
+
+    /// Returns the time of the first delayed refusal, and that of the last.
+    pub fn get_due_times(&self) -> Option<(Instant, Instant)> {
+        Some((self.refusals.front()?.due_at, self.refusals.back()?.due_at))
+    }
+
+    /// Takes note of bytes that `h2` has written.
+    pub fn record_output(&mut self, bytes: &[u8]) {
+        self.tracker.advance(bytes, |header| match header.kind {
+            DATA => {
+                self.granted_bytes = self.granted_bytes.saturating_sub(header.payload_len as u32)
+            }
+            HEADERS => self.must_h2_send_headers = false,
+            SETTINGS if header.flags & ACK != 0 => self.must_h2_send_headers = true,
+            _ => {}
+        });
+    }
+
+    /// Appends the frames that are due, which must be written before any further byte of `h2`.
+    /// Returns the count of refusals.
+    pub fn append_output(&mut self, output: &mut Vec<u8>, max_len: usize) -> usize {
+        if !self.tracker.is_at_boundary() {
+            return 0;
+        }
+        if let increment @ 1.. = std::mem::take(&mut self.discarded_body_len) {
+            append_frame(output, WINDOW_UPDATE, 0, 0, &increment.to_be_bytes());
+        }
+        if self.refusals.is_empty() {
+            return 0;
+        }
+        let (now, earlier_count) = (Instant::now(), self.refusals.len());
+        while output.len() < max_len {
+            let is_excess = self.refusals.len() > MAX_DELAYED_COUNT;
+            let is_due = |refusal: &mut Refusal| is_excess || refusal.due_at <= now;
+            let Some(refusal) = self.refusals.pop_front_if(is_due) else { break };
+            self.append_refusal(output, refusal);
+        }
+        earlier_count - self.refusals.len()
+    }
+
+    fn append_refusal(&mut self, output: &mut Vec<u8>, Refusal { stream_id, state, .. }: Refusal) {
+        if state == StreamState::Reset || !self.can_respond() {
+            self.spare_bytes += REFUSAL_BODY.len() as u32;
+            if state != StreamState::Reset {
+                append_frame(output, RST_STREAM, 0, stream_id, &REFUSED_STREAM.to_be_bytes());
+            }
+            return;
+        }
+        append_frame(output, HEADERS, END_HEADERS, stream_id, &REFUSAL_HEAD);
+        append_frame(output, DATA, END_STREAM, stream_id, &REFUSAL_BODY);
+        if state == StreamState::Receiving {
+            append_frame(output, RST_STREAM, 0, stream_id, &NO_ERROR.to_be_bytes());
+        }
+    }
+
+    fn can_respond(&self) -> bool {
+        !self.must_h2_send_headers && self.stream_window_bytes >= REFUSAL_BODY.len() as u32
+    }
+
+    /// Decides whether the next frame passes. Returns false if `input` has too little of it.
+    fn start_frame(&mut self, is_admitted: impl Fn(&str) -> bool) -> bool {
+        let Some(header) = self.input.first_chunk().map(FrameHeader::decode) else { return false };
+        let frame_len = HEADER_LEN + header.payload_len;
+        let is_inspected = matches!(header.kind, SETTINGS | WINDOW_UPDATE)
+            || header.kind == HEADERS && self.mode != Mode::Off;
+        let is_inspected = is_inspected && header.payload_len <= MAX_INSPECTED_BYTES;
+        if is_inspected && self.input.len() < frame_len {
+            return false;
+        }
+        let input = std::mem::take(&mut self.input);
+        let payload = is_inspected.then(|| &input[HEADER_LEN..frame_len]);
+        // Within a header block, any other frame is an error for `h2` to find.
+        let is_discarded =
+            !self.expects_continuation && self.handle_frame(header, payload, is_admitted);
+        self.input = input;
+        self.expects_continuation = header.expects_continuation();
+        *if is_discarded { &mut self.discarded_len } else { &mut self.passed_len } = frame_len;
+        true
+    }
+
+    /// Returns whether the frame is kept from `h2`.
+    fn handle_frame(
+        &mut self,
+        header: FrameHeader,
+        payload: Option<&[u8]>,
+        is_admitted: impl Fn(&str) -> bool,
+    ) -> bool {
+        self.reset_count += u64::from(header.kind == RST_STREAM);
+        match (header.kind, header.stream_id) {
+            (SETTINGS, _) => {
+                self.handle_settings(payload);
+                false
+            }
+            (WINDOW_UPDATE, 0) => payload.is_some_and(|payload| self.take_window(payload)),
+            (HEADERS, stream_id) => {
+                let is_shed =
+                    payload.is_some_and(|block| self.shed_request(header, block, is_admitted));
+                self.last_stream_id = self.last_stream_id.max(stream_id);
+                if !is_shed {
+                    self.last_passed_id = self.last_passed_id.max(stream_id);
+                    self.undelivered_count +=
+                        usize::from(self.mode != Mode::Off || !self.refusals.is_empty());
+                }
+                is_shed
+            }
+            (DATA | RST_STREAM | WINDOW_UPDATE, _) => self.handle_stream_frame(header),
+            _ => false,
+        }
+    }
+
+    fn handle_settings(&mut self, payload: Option<&[u8]>) {
+        let Some(payload) = payload else { return self.stream_window_bytes = 0 };
+        for [id_0, id_1, value @ ..] in payload.as_chunks::<6>().0 {
+            if [*id_0, *id_1] == INITIAL_WINDOW_SETTING {
+                self.stream_window_bytes = u32::from_be_bytes(*value);
+            }
+        }
+    }
+
+    /// Returns false for an invalid increment, which `h2` then gets.
+    fn take_window(&mut self, payload: &[u8]) -> bool {
+        let increment = payload.try_into().map_or(0, u32::from_be_bytes) & MAX_VALUE;
+        let reserved_bytes = (self.refusals.len() * REFUSAL_BODY.len()) as u32;
+        let window_bytes = self.granted_bytes.saturating_add(self.spare_bytes + reserved_bytes);
+        if increment == 0 || window_bytes.saturating_add(increment) > MAX_VALUE {
+            self.granted_bytes = self.granted_bytes.saturating_add(increment);
+            return false;
+        }
+        self.spare_bytes += increment;
+        true
+    }
+
+    fn shed_request(
+        &mut self,
+        header: FrameHeader,
+        block: &[u8],
+        is_admitted: impl Fn(&str) -> bool,
+    ) -> bool {
+        let FrameHeader { flags, stream_id, .. } = header;
+        let is_shed = flags == END_HEADERS
+            && stream_id > self.last_stream_id
+            && stream_id % 2 == 1
+            && self.can_respond()
+            && self.spare_bytes >= REFUSAL_BODY.len() as u32
+            && self.refusals.len() < 2 * MAX_DELAYED_COUNT
+            && find_admission(block, |token| self.mode != Mode::All && is_admitted(token))
+                == Some(false);
+        if is_shed {
+            self.spare_bytes -= REFUSAL_BODY.len() as u32;
+            let due_at = Instant::now() + REFUSAL_DELAY;
+            self.refusals.push_back(Refusal { stream_id, due_at, state: StreamState::Receiving });
+        }
+        is_shed
+    }
+
+    /// Returns whether the frame belongs to a request that was shed. `h2` takes a stream that it
+    /// never saw for a closed one, but only once it has seen a higher ID.
+    fn handle_stream_frame(
+        &mut self,
+        FrameHeader { kind, flags, stream_id, payload_len }: FrameHeader,
+    ) -> bool {
+        match self.refusals.binary_search_by_key(&stream_id, |refusal| refusal.stream_id) {
+            Ok(index) => {
+                let state = &mut self.refusals[index].state;
+                if kind == RST_STREAM {
+                    *state = StreamState::Reset;
+                } else if kind == DATA
+                    && flags & END_STREAM != 0
+                    && *state == StreamState::Receiving
+                {
+                    *state = StreamState::Received;
+                }
+            }
+            Err(_) if self.last_passed_id < stream_id && stream_id <= self.last_stream_id => {}
+            Err(_) => return false,
+        }
+        if kind == DATA {
+            self.discarded_body_len = (self.discarded_body_len + payload_len as u32).min(MAX_VALUE);
+        }
+        true
+    }
+}
+
+/// Returns `None` unless `block` is the head of a small request for one signature.
+fn find_admission(block: &[u8], is_admitted: impl Fn(&str) -> bool) -> Option<bool> {
+    let (head, buffer) = (Head::parse(block)?, &mut [0; 128]);
+    let body_len: u32 = head.content_length.decode(buffer)?.parse().ok()?;
+    let is_small_sign =
+        body_len <= MAX_BODY_BYTES && classify_path(head.path.decode(buffer)?) == Some("sign");
+    is_small_sign.then(|| head.authorization.decode(buffer).map(is_admitted))?
+}

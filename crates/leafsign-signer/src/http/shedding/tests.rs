@@ -1,0 +1,187 @@
+//! An `h2` client against an `h2` server behind the filter. The client checks every frame and window.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use axum::http::{Request, Response};
+use bytes::Bytes;
+use futures_util::future::join_all;
+use h2::client::{Builder, ResponseFuture, SendRequest};
+use tokio::io::{DuplexStream, duplex};
+use tokio::time::sleep;
+
+use super::super::problem::PROBLEM_JSON;
+use super::super::refusals::REFUSAL_BODY;
+use super::super::requests::REFUSAL_DELAY;
+use super::*;
+
+const REPLY_LEN: usize = 3000;
+const WIDE_WINDOW_BYTES: u32 = 2 << 20;
+/// With every symbol of the short Huffman codes that a token or a path can have.
+const REFUSED: &str =
+    "Bearer 0123456789_abcdefghijklmnopqrstuvwxyz-ABCDEFGHIJKLMNOPQRSTUVWXYZ./%=:&*,;";
+const ADMITTED: &str = "Bearer admitted";
+const SIGN_PATH: &str = "/v1/keys/key/sign";
+
+#[derive(Default)]
+struct Counts {
+    delivered_count: AtomicUsize,
+    refusal_count: AtomicUsize,
+}
+
+impl Admission for Counts {
+    fn is_admitted(&self, authorization: &str) -> bool {
+        authorization != REFUSED
+    }
+
+    fn count_refusals(&self, refusal_count: usize) {
+        self.refusal_count.fetch_add(refusal_count, SeqCst);
+    }
+}
+
+/// Answers each delivered request with 200 once it has read the body.
+async fn serve(socket: DuplexStream, counts: Arc<Counts>) {
+    let stream = SheddingStream::new(socket, &*counts);
+    stream.set_mode(Mode::NotAdmitted);
+    let handshake = h2::server::Builder::new().header_table_size(0).handshake(&stream);
+    let (mut protocol, mut timer) =
+        (handshake.await.unwrap(), tokio::time::interval(REFUSAL_DELAY));
+    poll_fn(|context| {
+        while timer.poll_tick(context).is_ready() {}
+        loop {
+            let (request, mut sender) = match protocol.poll_accept(context) {
+                Poll::Ready(Some(accepted)) => accepted.unwrap(),
+                Poll::Ready(None) => return Poll::Ready(()),
+                Poll::Pending if stream.resume_reading() => continue,
+                Poll::Pending => break,
+            };
+            counts.delivered_count.fetch_add(1, SeqCst);
+            tokio::spawn(async move {
+                read_body(request.into_body()).await;
+                let mut body = sender.send_response(Response::new(()), false).unwrap();
+                body.send_data(Bytes::from(vec![7; REPLY_LEN]), true).unwrap();
+            });
+        }
+        let _ = stream.poll_refusals(context);
+        Poll::Pending
+    })
+    .await
+}
+
+/// `pipe_len` bounds each read and write. The first request tells the client the server's settings.
+async fn connect(pipe_len: usize, builder: &Builder) -> (SendRequest<Bytes>, Arc<Counts>) {
+    let ((client_socket, server_socket), counts) = (duplex(pipe_len), Arc::<Counts>::default());
+    tokio::spawn(serve(server_socket, counts.clone()));
+    let (client, connection) = builder.handshake(client_socket).await.unwrap();
+    tokio::spawn(async { connection.await.unwrap() });
+    for _ in 0..2 {
+        assert_eq!(call(&client, SIGN_PATH, ADMITTED, 32).await, 200);
+    }
+    counts.delivered_count.store(0, SeqCst);
+    (client, counts)
+}
+
+fn create_builder(connection_window_bytes: u32) -> Builder {
+    Builder::new().initial_connection_window_size(connection_window_bytes).clone()
+}
+
+fn start_call(
+    client: &SendRequest<Bytes>,
+    path: &str,
+    token: &str,
+    len: usize,
+) -> (ResponseFuture, h2::SendStream<Bytes>) {
+    let request = Request::post(format!("https://signer{path}")).header("authorization", token);
+    let request = request.header("content-length", len).header("other", "{\"file\": \"a\"}");
+    client.clone().send_request(request.body(()).unwrap(), false).unwrap()
+}
+
+async fn call(client: &SendRequest<Bytes>, path: &str, token: &str, len: usize) -> u16 {
+    let (response, mut body) = start_call(client, path, token, len);
+    body.send_data(vec![1; len].into(), true).unwrap();
+    read_status(response).await
+}
+
+async fn read_status(response: ResponseFuture) -> u16 {
+    let (head, body) = response.await.unwrap().into_parts();
+    if head.status == 200 {
+        assert_eq!(read_body(body).await, [7; REPLY_LEN]);
+    } else {
+        assert_eq!(
+            [&head.headers["content-type"], &head.headers["retry-after"]],
+            [PROBLEM_JSON, "1"]
+        );
+        assert_eq!(read_body(body).await, *REFUSAL_BODY);
+    }
+    head.status.as_u16()
+}
+
+async fn read_body(mut body: h2::RecvStream) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    while let Some(chunk) = body.data().await {
+        let chunk = chunk.unwrap();
+        body.flow_control().release_capacity(chunk.len()).unwrap();
+        bytes.extend(chunk);
+    }
+    bytes
+}
+
+/// The bodies exceed both connection windows several times, so a leak in either would stall it.
+#[tokio::test(start_paused = true)]
+async fn sheds_only_refused_requests_in_pieces_of_any_length() {
+    for pipe_len in [61, 1000, 1 << 20] {
+        let (client, counts) = connect(pipe_len, &create_builder(WIDE_WINDOW_BYTES)).await;
+        for _ in 0..20 {
+            let calls = (0..200).map(|index| {
+                call(&client, SIGN_PATH, if index % 3 == 0 { ADMITTED } else { REFUSED }, 100)
+            });
+            let expected =
+                Vec::from_iter((0..200).map(|index| if index % 3 == 0 { 200 } else { 503 }));
+            assert_eq!(join_all(calls).await, expected);
+        }
+        assert_eq!(counts.delivered_count.load(SeqCst), 20 * 67);
+        assert_eq!(counts.refusal_count.load(SeqCst), 20 * 133);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn delays_refusals_until_the_client_nears_its_limit_of_streams() {
+    let (client, _) = connect(1 << 20, &create_builder(WIDE_WINDOW_BYTES)).await;
+    let started_at = Instant::now();
+    let calls = (0..2100).map(async |_| {
+        assert_eq!(call(&client, SIGN_PATH, REFUSED, 1).await, 503);
+        started_at.elapsed() >= REFUSAL_DELAY
+    });
+    assert_eq!(join_all(calls).await.into_iter().filter(|is_delayed| *is_delayed).count(), 2048);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaves_other_requests_and_clients_with_small_windows_to_h2() {
+    let (client, _) = connect(1 << 20, &create_builder(WIDE_WINDOW_BYTES)).await;
+    for (path, len) in
+        [("/v1/keys/key/freeze", 32), ("/v1/keys/key/sign?format=lms", 32), (SIGN_PATH, 200_000)]
+    {
+        assert_eq!(call(&client, path, REFUSED, len).await, 200, "{path} {len}");
+    }
+    for builder in
+        [&create_builder(65_535), create_builder(WIDE_WINDOW_BYTES).initial_window_size(100)]
+    {
+        let (client, _) = connect(1 << 20, builder).await;
+        let calls = (0..100).map(|_| call(&client, SIGN_PATH, REFUSED, 32));
+        assert_eq!(join_all(calls).await, [200; 100]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn connection_survives_resets_and_late_bodies_of_shed_requests() {
+    let (client, counts) = connect(1 << 20, &create_builder(WIDE_WINDOW_BYTES)).await;
+    let (_response, mut cancelled) = start_call(&client, SIGN_PATH, REFUSED, 32);
+    let (response, _body) = start_call(&client, SIGN_PATH, REFUSED, 32);
+    sleep(Duration::from_millis(1)).await;
+    cancelled.send_reset(h2::Reason::CANCEL);
+    assert_eq!(read_status(response).await, 503, "its body never arrives");
+    assert_eq!(call(&client, SIGN_PATH, ADMITTED, 32).await, 200);
+    assert_eq!((counts.delivered_count.load(SeqCst), counts.refusal_count.load(SeqCst)), (1, 2));
+}

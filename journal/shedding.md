@@ -1,0 +1,33 @@
+# Refusing requests before the HTTP library
+
+**Problem.** Plain HTTP/2 clients at three times the capacity got a goodput of 21% to 41%, and most attempts timed out although the manual promises a 503 within 450 ms.
+`signer-run --cases saturated,overload:3` shows it: each call makes up to three attempts, of 500 ms each.
+
+## The budget
+
+At five times the capacity, 13 attempts are refused for each signature. A signature in a built tree takes about 205 µs on this host, so 90% goodput leaves 1.5 µs per refusal.
+A refusal through `h2` took about 14 µs: the Huffman decoding of every field, a header map, a stream's state, and the encoding of the response.
+
+| option | outcome |
+|---|---|
+| Tune the path through `h2` | By calculation, even 8 µs give 72% at three times the capacity and 48% at five. |
+| Lower `SETTINGS_MAX_CONCURRENT_STREAMS` | Rejected on paper. The client then queues first-in, first-out, gets no 503, and sends each request as it times out. |
+| Write an HTTP/2 server | Rejected: every request would depend on it, for a gain only under overload. |
+| A filter in front of `h2` that answers without a body | Rejected: the manual promises a problem document with every error. |
+| **A filter that also shares the flow control** | Chosen. |
+
+The filter must leave three shared states consistent; `http/shedding/mod.rs` lists them. The signer now announces a header table of size 0, so that a head depends on no other.
+The filter inspects heads only on a connection that already has four refusals waiting. Its frames are checked by the `h2` client in the tests, and once by Node's (nghttp2) against a running signer.
+
+## The filter alone gained nothing
+
+Goodput was 21% with it. Four faults kept requests from reaching it, or wasted the admitted ones.
+
+| fault | how it showed | remedy |
+|---|---|---|
+| A connection with a refusal paused for 25 ms even if its poll had ended at the time slice. So it read about 15 requests per pause. | Timeouts instead of 503s | It pauses only once its socket is empty. |
+| The backlog was in the sockets. Requests were cancelled just after their admission, so no queue grew and no deadline was missed. | The profile had `h2` and resets, and hardly any of the filter. | A cancellation counts as a missed deadline, and a stale socket is shed whole. With the first remedy: 56%, while building trees. |
+| The 250 ms of bound requests all belonged to the busy teams, which got only what the light teams left. | In the model of `tests/core/overload.rs`, answers took up to 499 ms. | During overload, a round trip and 30 ms. |
+| Every job has a new token, which is unknown until its first answer. Unknown tokens were never refused early, and starved in their few groups. | 3,430 requests in the ledger stage's queue during overload | A login makes its token known, and an unknown token with a backlog is refused. |
+
+The last step took the signer's CPU time per signature under overload from 346 to 225 µs, against 205 without overload, and the timeouts from 62,674 to 13,834 in 7 s. These are single runs on a busy machine.
