@@ -7,7 +7,7 @@ use anyhow::{Context, bail};
 use bytes::Bytes;
 use clap::ValueEnum;
 use leafsign_client::{Client, Error, Message};
-use leafsign_lms::{HssPublicKey, HssSignature, verify_lms};
+use leafsign_lms::{HssPublicKey, HssSignature};
 use leafsign_pkix::create_signed_attributes;
 use leafsign_protocol::admin::KeyStatus;
 use leafsign_protocol::audit::{AuditGap, AuditPage, AuditQuery, AuditRecord};
@@ -16,7 +16,9 @@ use rayon::prelude::*;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
-use crate::formats::{Prehash, convert_signature_to_hss, open_message_file, read_signature};
+use crate::formats::{
+    Prehash, convert_signature_to_hss, has_valid_certificates, open_message_file, read_signature,
+};
 
 const QUEUED_PAGE_COUNT: usize = 3;
 
@@ -95,12 +97,7 @@ pub fn find_signed_leaf(
         let parsed_key = HssPublicKey::parse(&public_key)?;
         let signature = convert_signature_to_hss(signature.clone(), None, &parsed_key)?;
         let Ok(parsed) = HssSignature::parse(&parsed_key, &signature) else { continue };
-        let has_valid_upper_level = parsed.levels().array_windows().all(|[upper, lower]| {
-            let (signing_key, signed_key) = (upper.public_key, lower.public_key);
-            verify_lms(signing_key.as_bytes(), signed_key.as_bytes(), upper.signature.as_bytes())
-                .is_ok()
-        });
-        if has_valid_upper_level
+        if has_valid_certificates(&parsed)
             && file.map_or(Ok(true), |file| file.is_signed_by(&public_key, &signature))?
             && let Some(leaf_index) = parsed.compute_key_leaf_index()
         {

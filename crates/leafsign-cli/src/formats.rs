@@ -11,7 +11,7 @@ use leafsign_formats::{
     FormatError, PublicKeyFormat, decode_public_key, decode_signature, encode_public_key,
     format_c_array,
 };
-use leafsign_lms::{HssPublicKey, encode_hss_prefix};
+use leafsign_lms::{HssPublicKey, HssSignature, encode_hss_prefix, verify_lms};
 use leafsign_pkix::{CmsSignature, SignedDocument, create_signed_attributes, read_certificate_key};
 use leafsign_protocol::DeviceProfile;
 use sha2::digest::DynDigest;
@@ -227,6 +227,15 @@ pub fn read_signature(path: &Path) -> anyhow::Result<CmsSignature> {
         Err(error) => Ok(CmsSignature::parse_file(&bytes).ok_or(error)??),
     });
     signature.with_context(|| format!("signature {}", path.display()))
+}
+
+/// Returns whether the public key has certified each lower tree of `signature`. That needs no message.
+pub fn has_valid_certificates(signature: &HssSignature<'_>) -> bool {
+    signature.levels().array_windows().all(|[upper, lower]| {
+        let (signing_key, signed_key) = (upper.public_key, lower.public_key);
+        verify_lms(signing_key.as_bytes(), signed_key.as_bytes(), upper.signature.as_bytes())
+            .is_ok()
+    })
 }
 
 /// Returns `signature` in HSS form. Without a `format`, its length decides.

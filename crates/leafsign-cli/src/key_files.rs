@@ -3,11 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use leafsign_formats::{PrivateKey, decode_public_key, decode_signature};
+use leafsign_formats::{PrivateKey, decode_public_key};
 use leafsign_lms::{HssPublicKey, HssSignature};
 use leafsign_protocol::key_import::ImportKeyBody;
 use zeroize::Zeroizing;
 
+use crate::formats::{convert_signature_to_hss, has_valid_certificates, read_signature};
 use crate::input::{read_file, read_small_file};
 use crate::profiles::ProfileName;
 
@@ -95,10 +96,16 @@ impl ImportArgs {
     }
 }
 
-/// Returns the leaf that the signature in `path` names. Without its message, it cannot be verified.
+/// Returns the leaf that the signature in `path` names. Without its message, only its certificate is verified.
 fn read_leaf_index(path: &Path, public_key: &[u8]) -> anyhow::Result<u64> {
-    let bytes = read_file("signature", path, decode_signature)?;
-    let signature = HssSignature::parse(&HssPublicKey::parse(public_key)?, &bytes)
+    let public_key = HssPublicKey::parse(public_key)?;
+    let bytes = convert_signature_to_hss(read_signature(path)?.hss_signature, None, &public_key)?;
+    let signature = HssSignature::parse(&public_key, &bytes)
         .with_context(|| format!("signature {}", path.display()))?;
+    ensure!(
+        has_valid_certificates(&signature),
+        "signature {} is from another key, or damaged: --public-key has not certified its lower tree",
+        path.display()
+    );
     Ok(signature.compute_key_leaf_index().expect("two levels have at most 2^50 leaves"))
 }
