@@ -24,6 +24,14 @@ No command raises the first leaf later, so the first draft of the manual told th
 - **pyhsslms's counter.** A two-level key that has signed nothing has already used top leaf 0, since its generation certifies a random lower tree. So the first leaf comes from the top tree's counter, not from the count of signatures.
 - **The simulator's accounting** expected a lost history's leaves in `skipped_by_restore`. After a second import in a later generation they are in `skipped_by_import`, so the check now counts the part of that beyond the former signer's leaves.
 
+## A reused top leaf
+
+A model-made review found that two imports of one public key can count their leaves differently: a public key does not state the lower tree's height, and the API takes any.
+Generation 0 imported a key as `h5w1/h10w1`, and generation 1 as `h5w1/h5w1`. A restore of the first backup on generation 1's stores read a ceiling near 900 as a leaf of top leaf 0. Top leaf 28 then certified a second tree, on real processes.
+
+The recorded sectors show the other height, since they differ by a factor of at least 32. The restore now skips the whole sector, which needs `--accept-key-loss`.
+Converting the ceiling would keep the key, and was rejected on paper: a claim merges its ceiling into a record by the maximum, so it could hide a concurrent raise in the smaller unit.
+
 ## The run against hash-sigs
 
 The committed tests use files of hash-sigs, but not the program. One run used its `demo` at commit 7768828, with 40 signatures per key and step. Its verifier accepted all 320 new signatures, and no two steps shared a top leaf.

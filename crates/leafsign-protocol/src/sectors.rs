@@ -21,6 +21,8 @@ const MAX_EPOCH_TIME_MS: u64 = 1 << (GENERATION_SHIFT - 1);
 const DEFAULT_RECOVERY_DIVISOR: u64 = 8;
 /// A key with a lower capacity has no recovery leaves by default.
 const MIN_DIVIDED_CAPACITY: u64 = 1024;
+/// The ratio of the leaf counts of two consecutive tree heights.
+const HEIGHT_STEP_FACTOR: u64 = 32;
 
 impl Epoch {
     /// Returns the lowest epoch of `generation` that can start at `wall_time_ms`.
@@ -89,6 +91,13 @@ impl Sectors {
             false => (free_count / DEFAULT_RECOVERY_DIVISOR + unit / 2) / unit * unit,
         };
         Self { first_generation: 0, recovery_start: capacity - leaf_count }
+    }
+
+    /// Returns whether `other` is from an import of the same public key with another lower height, which
+    /// a public key does not state. Their leaf indexes then differ by a factor of at least 32.
+    pub fn has_other_lower_height(&self, other: &Self) -> bool {
+        let (first, second) = (self.recovery_start, other.recovery_start);
+        first.min(second) * HEIGHT_STEP_FACTOR <= first.max(second)
     }
 
     /// Returns whether a key with `params` can have these sectors.

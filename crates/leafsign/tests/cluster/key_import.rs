@@ -7,6 +7,7 @@ use std::path::Path;
 use leafsign_bench::check::LeafChecker;
 use leafsign_client::BatchRequest;
 use leafsign_lms::{HssPublicKey, HssSignature};
+use leafsign_protocol::key_import::ImportKeyBody;
 use leafsign_testkit::cluster::{get_previous_binary, wait_until};
 
 use crate::generations::fixture::{Site, get_current_binary};
@@ -261,6 +262,41 @@ fn each_generation_gets_other_leaves_from_a_backup_or_a_second_import() {
     site.restart_from_backup(&backup);
     site.start_generation(2, "");
     assert_eq!(key.sign_messages(&site, "key", 32), 960..992);
+}
+
+#[test]
+fn restore_reuses_no_top_leaf_of_an_import_with_another_lower_height() {
+    let site = Site::start();
+    let mut key = ImportedKey::from_pyhsslms(&site, "old", "2 sha256_m32_h5 sha256_n32_w1 1");
+    let earlier_backup = site.take_backup("earlier");
+    // The file has lower trees of height 5, but its public key allows any.
+    let body = ImportKeyBody {
+        params: "h5w1/h10w1".into(),
+        seed: hex::encode(&site.read_file("old.prv")[20..52]).into(),
+        public_key: hex::encode(&key.public_key),
+        first_leaf: 1024,
+        max_rate: None,
+        profile: None,
+        held_leaves: Some(0),
+    };
+    site.runtime.block_on(site.client.import_key("key", &body)).unwrap();
+    site.run_json("key unfreeze key");
+    let first_backup = site.take_backup("first");
+
+    site.lose_stores();
+    site.restart_from_backup(&earlier_backup);
+    site.start_generation(1, "");
+    key.import_key(&site, "key");
+    assert_eq!(key.sign_messages(&site, "key", 1), 896..897);
+    let second_backup = site.take_backup("second");
+
+    for backup in [first_backup, second_backup] {
+        site.restart_from_backup(&backup);
+        site.assert_failure(RESTORED, 1, "--accept-key-loss key");
+        site.run_shell(&format!("{RESTORED} --accept-key-loss key"));
+        site.cluster.wait_until_ready();
+        assert_eq!(site.post_message(0, "key", "last", b"last").status, 410);
+    }
 }
 
 #[test]

@@ -83,7 +83,14 @@ impl LeafLimits {
             true => is_mutant!(RecoversWithoutSkip),
             false => is_mutant!(RestoreOmitsSectorStart),
         };
-        let start = if omits_sector { 0 } else { sectors.get_sector(params, generation).start };
+        // The ceiling of an import with another lower height does not bound this key's top leaves (G4).
+        let has_other_import = matches!((sectors, recorded),
+            (SectorState::Accepted(own), Some(recorded)) if own.has_other_lower_height(&recorded));
+        let start = match sectors.get_sector(params, generation) {
+            _ if omits_sector => 0,
+            sector if has_other_import => sector.end,
+            sector => sector.start,
+        };
         let ceiling = stored.map_or(0, |stored| stored.ceiling).max(key.leaves.ceiling);
         KeySkip {
             key,

@@ -129,7 +129,8 @@ fn lacks_accepted_write(input: PlanInput<'_>, stores: &StoresReport) -> bool {
             stored.and_then(|it| it.sectors).filter(|it| it.epoch > state.header.epoch);
         (is_held && stored.map_or(0, |it| it.ceiling) < expected.ceiling)
             || matches!((key.sectors, later_sectors),
-                (SectorState::Accepted(sectors), Some(later)) if later.sectors != sectors)
+                (SectorState::Accepted(sectors), Some(later)) 
+                    if later.sectors != sectors && !sectors.has_other_lower_height(&later.sectors))
     };
     state.list_keys().any(|(_, key)| is_behind(key)) && !is_mutant!(IgnoresLowCeilings)
 }
