@@ -21,6 +21,7 @@ pub mod login;
 pub mod mutants;
 pub mod operation;
 pub mod operator;
+pub mod packing;
 mod profile;
 mod refusal;
 mod replica_change;

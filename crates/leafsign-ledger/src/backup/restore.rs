@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use leafsign_protocol::audit::AuditHead;
 use leafsign_protocol::operator::Checkpoint;
 
 use super::checkpoint::decode_checkpoint;
@@ -11,6 +10,7 @@ use super::keys::{decode_state, list_keys};
 use super::prefix::PrefixHasher;
 use super::{Backup, Generation, Result, VERSION_1_ARCHIVE, VERSION_1_CHECKPOINT, refuse};
 use crate::disk::{Metadata, is_restored_file, write_checkpoint, write_metadata};
+use crate::state::AuditScan;
 use crate::storage::{
     Archive, BlockLayout, FileSystem, Record, StorageError, StorageOptions, get_whole_records_len,
     parse_records_at,
@@ -159,7 +159,7 @@ impl Backup {
             has_other_prefix: false,
             is_prefix_accepted: state.prefix_anchor.is_some_and(|anchor| anchor.is_accepted),
         };
-        let (mut audit_head, mut has_lost_prefix_record) = (AuditHead::default(), false);
+        let (mut audit_scan, mut has_lost_prefix_record) = (AuditScan::default(), false);
         let mut prefix =
             PrefixHasher::new(BlockLayout::new(state.unanchored_archive_len, self.segment_len));
         self.read_records(generation, |records, offset| {
@@ -183,11 +183,11 @@ impl Backup {
                         summary.and_modify(|summary| summary.extend_from_slice(bytes));
                     }
                 }
-                state.extend_audit_chain(&mut audit_head, record);
+                state.extend_audit_chain(&mut audit_scan, offset + range.start as u64, record);
             }
             Ok(())
         })?;
-        verification.audit_chain_failure = state.verify_audit_chain(audit_head).err();
+        verification.audit_chain_failure = state.verify_audit_chain(&audit_scan).err();
         // One digest covers the whole prefix, so a placeholder in it leaves nothing to compare.
         verification.has_other_prefix = !has_lost_prefix_record
             && state

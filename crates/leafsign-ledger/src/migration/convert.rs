@@ -42,7 +42,7 @@ pub fn convert_state(
             last_counter: old.sessions.token_counter,
             ..Sessions::default()
         }),
-        audit_head: AuditHead { record_count: old.audit_record_count, hash: old.audit_hash },
+        audit_head: AuditHead { record_count: old.audit_record_count, hash: old.audit_hash }.into(),
         receipt: old.receipt.map(Arc::new),
         recent_operations: Arc::new(
             operations

@@ -53,6 +53,7 @@ impl LedgerState {
             }
             self.apply_decision(decision, records, effects)?;
         }
+        self.audit_head.start_hashing();
         if !is_anchored && self.has_anchors() {
             self.unanchored_archive_len = records.get_archive_len();
         }
@@ -136,8 +137,11 @@ impl LedgerState {
         {
             truncate_description(action);
         }
-        records.append_blob(BlobKind::AdminAction, &encode(&record))?;
-        self.audit_head.append_record(&record);
+        if !records.is_speculative() {
+            let encoding = encode(&record);
+            records.append_blob(BlobKind::AdminAction, &encoding)?;
+            self.audit_head.append_record(|output| output.extend_from_slice(&encoding));
+        }
         Ok(())
     }
 
@@ -396,6 +400,7 @@ impl LedgerState {
                 ensure(self.teams.contains(team_id), CheckFailure::UnknownSubject)?;
                 ensure(self.tokens.get(&token_hash).is_none(), CheckFailure::DuplicateSubject)?;
                 let token = Token::new(&token_hash, team_id, created_at_ms, expires_at_ms);
+                self.contexts.remove_credential(token.credential_id);
                 self.tokens.insert(token_hash, Token { role, login: login.map(Arc::new), ..token });
             }
             AdminEvent::SetLoginRule(rule) => {

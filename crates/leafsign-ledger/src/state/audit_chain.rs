@@ -1,21 +1,73 @@
-//! Recomputes the audit log's hash chain from the archive's records.
+//! Expands the archive's records to audit records, and recomputes the audit log's hash chain from them.
 
-use leafsign_protocol::audit::{AuditHead, AuditRecord};
-use leafsign_protocol::{KeyId, TeamId, decode};
+use std::collections::BTreeMap;
 
+use leafsign_protocol::audit::{AuditHead, AuditRecord, CredentialId};
+use leafsign_protocol::packing::{append_bytes, append_varint};
+use leafsign_protocol::{Attributes, KeyId, TeamId, decode};
+
+use super::LedgerState;
+use super::contexts::{CONTEXT_WINDOW_LEN, Context};
 use super::records::BlobKind;
-use super::{LedgerState, create_audit_record};
-use crate::storage::Record;
+use crate::storage::{BindingRecord, Record};
+
+/// A pass over the archive's records, in their order.
+#[derive(Clone, Debug, Default)]
+pub struct AuditScan {
+    head: AuditHead,
+    /// Those of the latest window, by offset.
+    contexts: BTreeMap<u64, Context>,
+}
+
+/// Appends what [`AuditHead::append_record`] hashes for an attributed `binding`, without building its
+/// [`AuditRecord`].
+pub(super) fn encode_hashed_binding(
+    output: &mut Vec<u8>,
+    binding: &BindingRecord,
+    [team_name, key_name]: [&str; 2],
+    [annotations, claims]: [&Attributes; 2],
+) {
+    const BINDING_VARIANT: u8 = 0;
+    const IS_SOME: u8 = 1;
+    let attribution = binding.attribution.as_ref().expect("a new binding has an attribution");
+    output.push(BINDING_VARIANT);
+    append_varint(output, binding.wall_time_ms);
+    for text in [team_name, key_name, &binding.request_id] {
+        append_bytes(output, text.as_bytes());
+    }
+    append_varint(output, binding.leaf_index);
+    append_bytes(output, &binding.message_digest);
+    output.push(IS_SOME);
+    append_bytes(output, &attribution.credential_id.to_be_bytes());
+    output.extend_from_slice(annotations.as_encoded());
+    output.extend_from_slice(claims.as_encoded());
+}
 
 impl LedgerState {
-    /// Returns the audit record of a binding or an admin action of this history.
-    pub fn convert_to_audit_record(&self, record: Record<'_>) -> Option<AuditRecord> {
+    /// Returns the audit record of a binding or an admin action of this history. `contexts` must have
+    /// the one at [`Context::find_offset`].
+    pub fn convert_to_audit_record(
+        &self,
+        record: Record<'_>,
+        contexts: &BTreeMap<u64, Context>,
+    ) -> Option<AuditRecord> {
         match record {
             Record::Binding(binding) => {
                 let key_name = &self.find_key_by_id(KeyId(binding.key_id))?.identity.name;
                 let team_id =
                     Some(TeamId(binding.team_id)).filter(|id| self.teams.contains(*id))?;
-                Some(create_audit_record(binding, &self.teams.get(team_id).name, key_name))
+                let Context { annotations, claims } = Context::expand_binding(&binding, contexts)?;
+                Some(AuditRecord::Binding {
+                    time_ms: binding.wall_time_ms,
+                    team: self.teams.get(team_id).name.clone(),
+                    key: key_name.clone(),
+                    request_id: binding.request_id,
+                    leaf_index: binding.leaf_index,
+                    digest: binding.message_digest,
+                    credential: binding.attribution.map(|it| CredentialId(it.credential_id)),
+                    annotations,
+                    claims,
+                })
             }
             Record::Blob { kind, bytes } if kind == BlobKind::AdminAction as u8 => {
                 decode(bytes).ok()
@@ -24,18 +76,27 @@ impl LedgerState {
         }
     }
 
-    /// Adds `record` to `head`, if the audit log has records of its kind.
-    pub fn extend_audit_chain(&self, head: &mut AuditHead, record: Record<'_>) {
-        if let Some(record) = self.convert_to_audit_record(record) {
-            head.append_record(&record);
+    /// Adds the record at `offset` to `scan`. A binding whose context is lost counts as lost.
+    pub fn extend_audit_chain(&self, scan: &mut AuditScan, offset: u64, record: Record<'_>) {
+        if let Record::Blob { kind, bytes } = record
+            && kind == BlobKind::Context as u8
+        {
+            let window_start = offset / CONTEXT_WINDOW_LEN * CONTEXT_WINDOW_LEN;
+            if scan.contexts.first_key_value().is_some_and(|(first, _)| *first < window_start) {
+                scan.contexts.clear();
+            }
+            scan.contexts.extend(decode(bytes).map(|context| (offset, context)));
+        } else if let Some(record) = self.convert_to_audit_record(record, &scan.contexts) {
+            scan.head.append_record(&record);
         }
     }
 
-    /// Fails unless `head`, which covers the archive up to this state, is the state's own. Then the
+    /// Fails unless `scan`, which covers the archive up to this state, has the state's head. Then the
     /// archive has every binding and admin action, in their order.
-    pub fn verify_audit_chain(&self, head: AuditHead) -> Result<(), String> {
-        let AuditHead { record_count, hash } = self.audit_head;
-        if head == self.audit_head {
+    pub fn verify_audit_chain(&self, scan: &AuditScan) -> Result<(), String> {
+        let (head, expected) = (scan.head, self.audit_head.wait_for_head());
+        let AuditHead { record_count, hash } = expected;
+        if head == expected {
             return Ok(());
         }
         Err(format!(

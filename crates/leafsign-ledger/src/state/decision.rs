@@ -10,6 +10,7 @@ use leafsign_lms::KeyParams;
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::login::LoginRule;
 use leafsign_protocol::operator::RevokedCertificates;
+use leafsign_protocol::packing::PackedList;
 use leafsign_protocol::{
     Attributes, DeviceProfile, Epoch, FencingToken, KeyId, LogPosition, Mark, MessageDigest,
     Refusal, SessionId, Slot, TeamId, TokenHash, decode, encode,
@@ -199,7 +200,7 @@ pub struct OperationKey {
 pub struct SignBatch {
     pub origin: Origin,
     pub fencing_token: FencingToken,
-    pub items: Vec<SignItem>,
+    pub items: PackedList<SignItem>,
 }
 
 /// One request. One that is refused or deferred has no request ID, and only a binding has annotations.

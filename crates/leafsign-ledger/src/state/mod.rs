@@ -7,11 +7,13 @@
 
 mod apply;
 mod audit_chain;
+mod audit_head;
 mod call_clock;
 mod calls;
 mod certificate_hashes;
 mod check;
 mod chunked_vec;
+mod contexts;
 mod decision;
 mod effects;
 mod epoch;
@@ -25,6 +27,7 @@ pub mod limits;
 mod lookups;
 mod operations;
 mod operator_login;
+mod packed_items;
 mod prefix;
 mod ranges;
 mod rate;
@@ -47,7 +50,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use compact_str::CompactString;
-use leafsign_protocol::audit::AuditHead;
 use leafsign_protocol::login::LoginRule;
 use leafsign_protocol::{
     Epoch, FencingToken, KeyId, LogPosition, Mark, Refusal, SessionId, decode, encode,
@@ -55,10 +57,13 @@ use leafsign_protocol::{
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
+pub use self::audit_chain::AuditScan;
+pub use self::audit_head::{AuditHasher, PendingAuditHead};
 pub use self::call_clock::CallClock;
 pub use self::certificate_hashes::{CertificateHashes, HashLocation};
 pub use self::check::CheckFailure;
 pub use self::chunked_vec::ChunkedVec;
+pub use self::contexts::{Context, OpenContexts};
 pub use self::decision::{
     AcceptedMark, AdminEvent, Answer, Batch, CertificateHash, Change, Decision, EpochCause,
     EpochStart, HashedTrees, KeyIndex, KeyPolicy, NewKey, OperationKey, Origin, PrefixAnchor,
@@ -81,7 +86,6 @@ pub use self::records::{BlobKind, Records};
 pub use self::replica_changes::ReplicaChangeState;
 pub use self::revocations::LoggedRevocations;
 pub use self::sector_state::SectorState;
-pub use self::signing::create_audit_record;
 pub use self::slice::{SliceLayout, TreeSlice};
 pub use self::teams::{ADMIN_TEAM_ID, Team, Teams};
 pub use self::tokens::{Token, Tokens};
@@ -146,7 +150,8 @@ pub struct LedgerState {
     pub full_since_index: Option<u64>,
 
     // The archive.
-    pub audit_head: AuditHead,
+    pub audit_head: PendingAuditHead,
+    pub contexts: OpenContexts,
     /// The end of the archive's records from before cluster version 4, which have no anchors.
     pub unanchored_archive_len: u64,
     pub accepted_losses: AcceptedLosses,

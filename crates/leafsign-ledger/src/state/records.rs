@@ -25,6 +25,8 @@ pub enum BlobKind {
     Trees = 6,
     /// The hashes of the certificates of trees that were archived without them.
     CertificateHashes = 7,
+    /// The annotations and claims that later bindings refer to.
+    Context = 8,
 }
 
 /// Append-only storage of everything that grows with the number of signatures.
@@ -99,8 +101,13 @@ impl Records<'_> {
         }
     }
 
-    pub(super) fn append_binding(&mut self, binding: &BindingRecord) -> Result<(), StorageError> {
+    pub(super) fn append_binding(
+        &mut self,
+        binding: &BindingRecord,
+        is_compact: bool,
+    ) -> Result<(), StorageError> {
         match self {
+            Self::Archive(archive) if is_compact => archive.append_compact_binding(binding),
             Self::Archive(archive) => archive.append_binding(binding),
             Self::Speculative => Ok(()),
         }

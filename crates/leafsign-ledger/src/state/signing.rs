@@ -1,12 +1,12 @@
 //! Checks and records the verdicts of a batch of requests.
 
-use bytes::Bytes;
-use leafsign_protocol::audit::{AuditRecord, CredentialId};
 use leafsign_protocol::signer::BoundLeaf;
-use leafsign_protocol::{Attributes, FencingToken, Refusal, decode, encode};
+use leafsign_protocol::{FencingToken, Refusal};
 
 use super::LedgerState;
+use super::audit_chain::encode_hashed_binding;
 use super::check::{ApplyError, CheckFailure, ensure};
+use super::contexts::{encode_inline_data, encode_reference};
 use super::decision::{Decision, KeyIndex, SignBatch, SignItem, Verdict};
 use super::effects::{Effects, Reply, SignedItem};
 use super::lookups::Lookup;
@@ -68,6 +68,9 @@ impl LedgerState {
         let mut signed_items = Vec::with_capacity(if needs_reply { items.len() } else { 0 });
         let mut used_keys = Vec::new();
         let is_current = self.sessions.is_current(fencing_token);
+        if !records.is_speculative() {
+            self.audit_head.reserve_records(items.len());
+        }
         for item in items {
             // A replay changes nothing, so only the replica that replies reads its binding.
             if !needs_reply && is_current && matches!(item.verdict, Verdict::Replay) {
@@ -157,13 +160,29 @@ impl LedgerState {
             return Ok(self.spend_leaf(session, item)?);
         }
         let replaced_leaf = self.check_binding(item, records)?;
-        let login = self.tokens.find_login(item.team_id, item.credential_id);
-        let claims = login.map(|login| login.claims.clone()).unwrap_or_default();
-        let data = encode_attributes(&item.annotations, &claims);
+        let is_compact = self.header.has_version_5();
+        let context = self.contexts.find_context(item, records.get_archive_len());
+        let claims = match context {
+            Some((_, context)) => context.claims.clone(),
+            None => {
+                let login = self.tokens.find_login(item.team_id, item.credential_id);
+                login.map(|login| login.claims.clone()).unwrap_or_default()
+            }
+        };
+        let annotations = &item.annotations;
+        let mut data = match context {
+            Some((offset, context)) => encode_reference(*offset, &context.annotations, annotations),
+            None => encode_inline_data(annotations, &claims),
+        };
         ensure(data.len() <= MAX_ATTRIBUTION_LEN, CheckFailure::AttributionTooLong)?;
+        let needs_context = is_compact && context.is_none() && !data.is_empty();
         self.spend_leaf(session, item)?;
         if let Some(leaf) = replaced_leaf {
             self.get_key_mut(item.key_index)?.count_replaced_binding(leaf);
+        }
+        if needs_context {
+            let offset = self.contexts.append_context(item, &claims, records)?;
+            data = encode_reference(offset, annotations, annotations);
         }
         let identity = &self.keys[item.key_index.0 as usize].identity;
         let binding = BindingRecord {
@@ -175,9 +194,11 @@ impl LedgerState {
             request_id: item.request_id.clone(),
             attribution: Some(Attribution { credential_id: item.credential_id, data }),
         };
-        records.append_binding(&binding)?;
-        let team_name = &self.teams.get(item.team_id).name;
-        self.audit_head.append_record(&create_audit_record(binding, team_name, &identity.name));
+        records.append_binding(&binding, is_compact)?;
+        let names = [self.teams.get(item.team_id).name.as_str(), identity.name.as_str()];
+        self.audit_head.append_record(|output| {
+            encode_hashed_binding(output, &binding, names, [annotations, &claims])
+        });
         Ok(())
     }
 
@@ -193,32 +214,5 @@ impl LedgerState {
             key.leaves.skip_refused(leaf, now_us);
         }
         Refusal::TreeNotReady
-    }
-}
-
-/// Returns the audit record of `binding`, given the names of its team and key.
-pub fn create_audit_record(binding: BindingRecord, team_name: &str, key_name: &str) -> AuditRecord {
-    let attribution = binding.attribution.as_ref();
-    let data = attribution.map(|attribution| &attribution.data).filter(|data| !data.is_empty());
-    let (annotations, claims) = data.and_then(|data| decode(data).ok()).unwrap_or_default();
-    AuditRecord::Binding {
-        credential: attribution.map(|attribution| CredentialId(attribution.credential_id)),
-        annotations,
-        claims,
-        time_ms: binding.wall_time_ms,
-        team: team_name.into(),
-        key: key_name.into(),
-        request_id: binding.request_id,
-        leaf_index: binding.leaf_index,
-        digest: binding.message_digest,
-    }
-}
-
-/// Returns the `data` of an [`Attribution`], which is empty for most bindings.
-fn encode_attributes(annotations: &Attributes, claims: &Attributes) -> Bytes {
-    if annotations.is_empty() && claims.is_empty() {
-        Bytes::new()
-    } else {
-        encode(&(annotations, claims))
     }
 }

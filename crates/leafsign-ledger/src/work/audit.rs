@@ -1,14 +1,16 @@
 //! Audit searches. They read the archive beside the state machine, so they never delay signing.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::{ControlFlow, Range};
 
 use leafsign_protocol::admin::AdminReply;
 use leafsign_protocol::audit::{AuditGap, AuditPage, AuditQuery, AuditRecord, CredentialId};
 use leafsign_protocol::limits::{DEFAULT_AUDIT_PAGE_ITEM_COUNT, MAX_AUDIT_PAGE_ITEM_COUNT};
-use leafsign_protocol::{Refusal, TeamId, TokenHash};
+use leafsign_protocol::{Refusal, TeamId, TokenHash, decode};
 
 use super::snapshot::Snapshot;
-use crate::state::{ADMIN_TEAM_ID, BlobKind};
+use crate::state::{ADMIN_TEAM_ID, BlobKind, Context};
 use crate::storage::{ArchiveReader, EVENT_BLOB_KIND, Record, SearchFilter, StorageError};
 
 /// Bounds the work of one page: this many bytes of the archive, or 512 scattered reads.
@@ -37,7 +39,7 @@ impl Snapshot {
             let detail = "its records without anchors are not verified yet".into();
             return Err(StorageError::Corrupt { file: "the archive".into(), detail });
         }
-        let head = (team_id == ADMIN_TEAM_ID).then_some(self.state.audit_head);
+        let head = (team_id == ADMIN_TEAM_ID).then(|| self.state.audit_head.wait_for_head());
         let mut page = AuditPage { records: Vec::new(), next_cursor: None, head, gap: None };
         let Some(filter) = filter else { return Ok(Ok(AdminReply::Audit(page))) };
         let limit = query
@@ -74,8 +76,13 @@ impl Snapshot {
         limit: usize,
     ) -> Result<(Vec<AuditRecord>, Option<u64>), StorageError> {
         let (mut records, mut byte_count) = (Vec::new(), 0);
+        let (mut contexts, mut failure) = (BTreeMap::new(), None);
         let mut add_record = |record: Record<'_>| {
-            let Some(record) = self.state.convert_to_audit_record(record) else {
+            if let Err(error) = load_context(archive, &record, &mut contexts) {
+                failure = Some(error);
+                return ControlFlow::Break(());
+            }
+            let Some(record) = self.state.convert_to_audit_record(record, &contexts) else {
                 return ControlFlow::Continue(());
             };
             byte_count += estimate_bytes(&record);
@@ -86,7 +93,11 @@ impl Snapshot {
             ControlFlow::Continue(())
         };
         let next_cursor = archive.search(filter, range, MAX_READ_BYTES, &mut add_record)?;
-        Ok((records, next_cursor))
+        match failure {
+            // The next page starts at the binding whose context has failed.
+            Some(error) if records.is_empty() => Err(error),
+            _ => Ok((records, next_cursor)),
+        }
     }
 
     /// Returns the consecutive placeholders from `offset` on, if an operator has accepted their loss.
@@ -137,6 +148,22 @@ impl Snapshot {
         };
         Ok((caller_id, filter))
     }
+}
+
+/// Adds the context that `record` refers to, if any, to `contexts`.
+fn load_context(
+    archive: &ArchiveReader,
+    record: &Record<'_>,
+    contexts: &mut BTreeMap<u64, Context>,
+) -> Result<(), StorageError> {
+    if let Record::Binding(binding) = record
+        && let Some(offset) = Context::find_offset(binding)
+        && let Entry::Vacant(entry) = contexts.entry(offset)
+    {
+        let bytes = archive.read_blob_of_kind(offset, BlobKind::Context as u8)?;
+        entry.insert(decode(&bytes).map_err(|_| archive.report_misplaced(offset))?);
+    }
+    Ok(())
 }
 
 fn estimate_bytes(record: &AuditRecord) -> usize {

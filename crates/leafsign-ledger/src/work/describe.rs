@@ -117,7 +117,7 @@ impl Applier {
                 generation.lacks_sectors_backup = state.lacks_sectors_backup();
             }
             if is_ready {
-                status.audit_head = Some(state.audit_head);
+                status.audit_head = Some(state.audit_head.wait_for_head());
                 snapshot.count_leased_leaves(&mut status);
             }
             Ok(match recipient {

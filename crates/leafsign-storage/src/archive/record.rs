@@ -5,6 +5,8 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use compact_str::CompactString;
+use leafsign_protocol::MessageDigest;
+use leafsign_protocol::packing::{append_bytes, append_varint, take_bytes, take_varint};
 use serde::{Deserialize, Serialize};
 
 use super::frame::{
@@ -24,9 +26,9 @@ pub const MAX_ATTRIBUTION_LEN: usize = 4096;
 pub const EVENT_BLOB_KIND: u8 = 3;
 /// Payload bytes of a binding before its request ID.
 pub const BINDING_FIELDS_LEN: usize = 60;
-/// With an attribution, whose credential ID and length take 10 bytes.
+/// With an attribution, whose credential ID and length take 10 bytes. Varints can add 5.
 pub const MAX_BINDING_RECORD_LEN: usize =
-    ANCHORED_OVERHEAD_LEN + BINDING_FIELDS_LEN + 10 + MAX_ATTRIBUTION_LEN + MAX_REQUEST_ID_LEN;
+    ANCHORED_OVERHEAD_LEN + BINDING_FIELDS_LEN + 15 + MAX_ATTRIBUTION_LEN + MAX_REQUEST_ID_LEN;
 /// The bytes of a record before its blob: the frame's header and the blob's kind.
 pub const BLOB_PREFIX_LEN: usize = HEADER_LEN + 1;
 /// The bytes that a record adds to its blob, with and without an anchor.
@@ -39,6 +41,9 @@ const BINDING_TAG: u8 = 1;
 const BLOB_TAG: u8 = 2;
 const ATTRIBUTED_BINDING_TAG: u8 = 3;
 const PLACEHOLDER_TAG: u8 = 4;
+/// Since cluster version 5. The request ID is the default one for the digest.
+const DEFAULT_ID_BINDING_TAG: u8 = 5;
+const CHOSEN_ID_BINDING_TAG: u8 = 6;
 
 /// A leaf that was bound to a message, under a request ID.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -189,6 +194,46 @@ pub fn encode_binding(output: &mut Vec<u8>, anchor: Option<Anchor>, binding: &Bi
     });
 }
 
+impl super::Archive {
+    /// Like [`Self::append_binding`], in the format of cluster version 5.
+    pub fn append_compact_binding(&mut self, binding: &BindingRecord) -> Result<()> {
+        let data_len = binding.attribution.as_ref().map_or(0, |it| it.data.len());
+        if binding.request_id.len() > MAX_REQUEST_ID_LEN || data_len > MAX_ATTRIBUTION_LEN {
+            return self.append_binding(binding);
+        }
+        let (offset, anchor) = (self.len(), self.get_anchor());
+        encode_compact_binding(self.writer.buffer_mut(), anchor, binding);
+        self.index.get_mut().insert_record(offset..self.writer.len(), Some(binding));
+        Ok(())
+    }
+}
+
+/// Like [`encode_binding`], in the format of cluster version 5. The record needs no other to decode.
+pub fn encode_compact_binding(
+    output: &mut Vec<u8>,
+    anchor: Option<Anchor>,
+    binding: &BindingRecord,
+) {
+    let Some(Attribution { credential_id, data }) = &binding.attribution else {
+        return encode_binding(output, anchor, binding);
+    };
+    let is_default =
+        MessageDigest(binding.message_digest).is_default_request_id(&binding.request_id);
+    let tag = if is_default { DEFAULT_ID_BINDING_TAG } else { CHOSEN_ID_BINDING_TAG };
+    append_frame(output, tag, anchor, |output| {
+        output.extend_from_slice(&binding.key_id.to_le_bytes());
+        output.extend_from_slice(&credential_id.to_le_bytes());
+        output.extend_from_slice(&binding.message_digest);
+        for field in [binding.team_id.into(), binding.leaf_index, binding.wall_time_ms] {
+            append_varint(output, field);
+        }
+        if !is_default {
+            append_bytes(output, binding.request_id.as_bytes());
+        }
+        output.extend_from_slice(data);
+    });
+}
+
 pub fn encode_blob(output: &mut Vec<u8>, anchor: Option<Anchor>, kind: u8, bytes: &[u8]) {
     append_frame(output, BLOB_TAG, anchor, |output| {
         output.put_u8(kind);
@@ -243,10 +288,34 @@ fn decode_record<'a>(frame: &Frame<'a>) -> Option<Record<'a>> {
                 attribution,
             }))
         }
+        DEFAULT_ID_BINDING_TAG | CHOSEN_ID_BINDING_TAG => {
+            decode_compact_binding(frame).map(Record::Binding)
+        }
         BLOB_TAG => frame.payload.split_first().map(|(&kind, bytes)| Record::Blob { kind, bytes }),
         PLACEHOLDER_TAG => leafsign_protocol::decode(frame.payload).ok().map(Record::Placeholder),
         _ => None,
     }
+}
+
+fn decode_compact_binding(frame: &Frame<'_>) -> Option<BindingRecord> {
+    let mut input = frame.payload;
+    let (key_id, credential_id) = (input.try_get_u64_le().ok()?, input.try_get_u64_le().ok()?);
+    let message_digest = input.split_off(..32)?.try_into().ok()?;
+    Some(BindingRecord {
+        key_id,
+        message_digest,
+        team_id: take_varint(&mut input)?.try_into().ok()?,
+        leaf_index: take_varint(&mut input)?,
+        wall_time_ms: take_varint(&mut input)?,
+        request_id: match frame.tag {
+            DEFAULT_ID_BINDING_TAG => MessageDigest(message_digest).to_default_request_id().into(),
+            _ => {
+                let bytes = take_bytes(&mut input).filter(|it| it.len() <= MAX_REQUEST_ID_LEN)?;
+                CompactString::from_utf8(bytes).ok()?
+            }
+        },
+        attribution: Some(Attribution { credential_id, data: Bytes::copy_from_slice(input) }),
+    })
 }
 
 fn take_attribution(bytes: &mut &[u8]) -> Option<Attribution> {

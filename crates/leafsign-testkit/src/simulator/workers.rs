@@ -211,7 +211,7 @@ impl Workers {
                 (self.applier.get_state(), self.applier.get_summary().archive_len);
             let leaves: Vec<_> = state.keys.iter().map(|key| &key.leaves).collect();
             let bytes =
-                encode(&(archive_len, state.audit_head, state.header, leaves, &state.sessions));
+                encode(&(archive_len, &state.audit_head, state.header, leaves, &state.sessions));
             self.applied_states.push(AppliedState {
                 mark: state.history.get_mark().expect("an entry was applied"),
                 digest: MessageDigest::from_message(&bytes),

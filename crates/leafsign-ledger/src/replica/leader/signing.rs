@@ -138,6 +138,7 @@ impl Leader {
             );
             self.trees.record_key_use(key_index);
         }
+        batch.items.is_packed = has_version_5;
         self.entry.add_sign_batch(batch);
     }
 

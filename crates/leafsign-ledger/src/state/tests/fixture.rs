@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use leafsign_lms::{HashFamily, KeyParams};
+use leafsign_protocol::packing::PackedList;
 use leafsign_protocol::{
     Ballot, Epoch, FencingToken, KeyId, Mark, MessageDigest, Refusal, SessionId, Slot, TokenHash,
     encode,
@@ -150,6 +151,7 @@ impl Fixture {
 
     pub fn create_sign_batch(&self, session: u64, items: Vec<SignItem>) -> Decision {
         let fencing_token = FencingToken { epoch: self.state.header.epoch, counter: session };
+        let items = PackedList::new(items, self.state.header.has_version_5());
         Decision::Sign(SignBatch { origin: ORIGIN, fencing_token, items })
     }
 

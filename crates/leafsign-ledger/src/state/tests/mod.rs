@@ -1,5 +1,6 @@
 mod certificate_hashes;
 mod checks;
+mod contexts;
 pub mod fixture;
 mod golden_log;
 mod history;

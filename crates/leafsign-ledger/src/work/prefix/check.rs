@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use leafsign_protocol::audit::AuditHead;
 
 use super::trees::TreeCursor;
 use super::{PrefixResult, PrefixTask};
+use crate::state::AuditScan;
 use crate::storage::{ArchiveReader, BlockHashes, StorageError, parse_records_at};
 use crate::work::Snapshot;
 use crate::{KeyEncryptionKey, ReplicaError};
@@ -24,7 +24,7 @@ pub struct PrefixCheck {
     substitutes: BTreeMap<u64, Bytes>,
     /// The start of the next record.
     offset: u64,
-    audit_head: AuditHead,
+    audit_scan: AuditScan,
     trees: TreeCursor,
 }
 
@@ -34,8 +34,8 @@ impl PrefixCheck {
         hashes: BlockHashes,
         substitutes: BTreeMap<u64, Bytes>,
     ) -> Self {
-        let (audit_head, trees) = Default::default();
-        Self { snapshot, hashes, substitutes, offset: 0, audit_head, trees }
+        let (audit_scan, trees) = Default::default();
+        Self { snapshot, hashes, substitutes, offset: 0, audit_scan, trees }
     }
 
     pub fn run_step(
@@ -82,22 +82,22 @@ impl PrefixCheck {
         if self.offset < *archive_len {
             let records = match self.offset < prefix_len {
                 true => create_view().read_intact(self.offset, prefix_len, step_len as usize)?,
-                // A placeholder for blobs leaves the chain intact.
+                // A placeholder for the blobs of trees leaves the chain intact.
                 false => archive.read_intact(self.offset, *archive_len, step_len as usize)?,
             };
-            let mut audit_head = self.audit_head;
-            for item in parse_records_at(&records, self.offset) {
-                let (range, record) = item?;
+            // A failure must leave the scan at `self.offset`.
+            let items = parse_records_at(&records, self.offset).collect::<Result<Vec<_>, _>>()?;
+            for (range, record) in items {
                 let offset = self.offset + range.start as u64;
                 if offset < prefix_len && crate::storage::is_placeholder_frame(&records[range]) {
                     return Ok(Some(Err(format!("the record at offset {offset} is lost"))));
                 }
-                state.extend_audit_chain(&mut audit_head, record);
+                state.extend_audit_chain(&mut self.audit_scan, offset, record);
             }
-            (self.offset, self.audit_head) = (self.offset + records.len() as u64, audit_head);
+            self.offset += records.len() as u64;
             return Ok(None);
         }
-        if let Err(cause) = state.verify_audit_chain(self.audit_head) {
+        if let Err(cause) = state.verify_audit_chain(&self.audit_scan) {
             return Ok(Some(Err(cause)));
         }
         let view = create_view();
