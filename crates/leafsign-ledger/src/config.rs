@@ -33,6 +33,8 @@ pub struct ReplicaConfig {
     pub reservation_stores: Vec<String>,
     /// By slot, the index of the store that holds its head. If it is empty, the slots take turns.
     pub head_stores: Vec<usize>,
+    /// By slot, the name of its region. The peers supply those that are absent or empty.
+    pub regions: Vec<String>,
     /// What this replica decides by while it leads. Replicas may differ in it.
     pub policy: Policy,
     /// The cluster's version is raised once every slot supports a higher one.
@@ -82,6 +84,7 @@ impl ReplicaConfig {
             min_free_bytes: 512 << 20,
             reservation_stores: Vec::new(),
             head_stores: Vec::new(),
+            regions: Vec::new(),
             policy: Policy::default(),
             max_cluster_version: CLUSTER_VERSION,
             storage: StorageOptions::default(),

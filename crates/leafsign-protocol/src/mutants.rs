@@ -66,6 +66,10 @@ pub enum Mutant {
     CountsUnconfirmedAcknowledgement,
     /// H9: every incarnation is confirmed from its start.
     TrustsAdoptedHead,
+    /// H10: a quorum must only survive the rollback of one store, not of one region.
+    IgnoresRegions,
+    /// H10: a tie is broken by messages that may be older than the unconfirmed incarnation.
+    BreaksTieWithOldMessages,
     /// H11: a proxy write counts although the log does not pass the head's mark.
     ProxyIgnoresMark,
     /// H12: a follower marks each entry that it has synced.

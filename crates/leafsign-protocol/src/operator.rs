@@ -410,6 +410,9 @@ pub struct ReplicaStatus {
     /// wire version 5.
     #[serde(default)]
     pub full_copies: Appended<Option<Vec<Slot>>>,
+    /// By slot. The name is empty if this replica does not know the slot's region.
+    #[serde(default)]
+    pub regions: Appended<Vec<String>>,
 }
 
 /// A replica's copy of a peer's archive.

@@ -27,7 +27,7 @@ impl Raft {
 
     /// Tells the peers of the head's new `mark`, which is of `ballot`.
     pub(super) fn announce_mark(&mut self, ballot: Ballot, mark: Option<Mark>) {
-        let confirmation = self.get_confirmation();
+        let confirmation = self.get_acknowledging_confirmation();
         let message = Message::Acknowledge { ballot, durable: mark, confirmation };
         if self.config.follower_commit || self.is_leader() {
             self.broadcast(Priority::Control, &message);
@@ -53,7 +53,7 @@ impl Raft {
             self.replacement.last().map(|entry| entry.mark).or(self.get_durable_mark(u64::MAX));
         let is_current =
             |mark: Option<Mark>| mark.is_some_and(|mark| mark.position.ballot() == ballot);
-        let confirmation = self.get_confirmation();
+        let confirmation = self.get_acknowledging_confirmation();
         let message = match self.head.filter(|_| self.permissions.can_write_head) {
             Some(head) if is_current(head.mark) && self.is_intact() => {
                 Message::Acknowledge { ballot, durable: head.mark, confirmation }
@@ -138,7 +138,9 @@ impl Raft {
             (it.from == voter || is_mutant!(CountsLearnerAcknowledgement))
                 && covers_position(&it.mark)
         });
-        matched.map(|it| it.confirmation).or_else(|| {
+        let own =
+            matched.map(|it| self.classify_acknowledgement(voter.slot, it.confirmation, position));
+        own.or_else(|| {
             let head = self.find_proxied_head(voter)?;
             let mark = head.mark.filter(covers_position)?;
             (head.vote == position.ballot() && self.log.contains(&mark) == Some(true))

@@ -9,8 +9,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use leafsign_protocol::{Ballot, LogPosition, Mark, Priority, ReplicaId, Slot, Term, is_mutant};
+use leafsign_protocol::{
+    Appended, Ballot, LogPosition, Mark, Priority, ReplicaId, Slot, Term, is_mutant,
+};
 
+use super::ties::Candidacy;
 use super::{Config, Confirmation, Incarnation, Message, Output, Raft};
 
 /// A follower votes unasked at most once in this many election timeouts, which bounds what one
@@ -57,6 +60,10 @@ pub(super) struct Election {
     unasked_vote_at: Option<Duration>,
     /// The last campaign that this replica voted for, with the end of its candidate's log.
     campaign: Option<(Ballot, Option<Mark>)>,
+    /// The ballot of that campaign, and its candidate's incarnation.
+    answered_campaign: Option<(Ballot, u64)>,
+    /// This replica's own last campaign.
+    pub candidacy: Option<Candidacy>,
     pre_votes: BTreeSet<ReplicaId>,
     highest_pre_vote: Ballot,
     /// The latest vote of each slot for this replica.
@@ -76,6 +83,7 @@ pub(super) struct ReceivedVote {
     /// The mark in the voter's head.
     pub mark: Option<Mark>,
     pub incarnation: Option<Incarnation>,
+    pub answered_nonce: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -103,6 +111,8 @@ impl Election {
             unsent_vote: None,
             unasked_vote_at: None,
             campaign: None,
+            answered_campaign: None,
+            candidacy: None,
             pre_votes: BTreeSet::new(),
             highest_pre_vote: Ballot::default(),
             votes: BTreeMap::new(),
@@ -312,6 +322,8 @@ impl Raft {
             let is_campaign = from == ballot.leader && self.accepts_log(last);
             if is_handover || (is_campaign && !has_leader) {
                 self.election.campaign = is_campaign.then_some((ballot, last));
+                self.election.answered_campaign =
+                    vote.incarnation.filter(|_| is_campaign).map(|it| (ballot, it.nonce));
                 self.cast_vote(now, ballot);
             }
             return;
@@ -367,6 +379,7 @@ impl Raft {
         let has_voted = |voter| self.count_vote(voter, ballot).is_some();
         let members = self.log.get_members();
         if self.has_confirmed_quorum(|voter| self.count_vote(voter, ballot))
+            || self.has_confirmed_quorum(|voter| self.count_answer(voter, ballot))
             || (is_mutant!(CountsUnconfirmedVote) && members.has_quorum(has_voted))
         {
             self.raise_vote(ballot);
@@ -393,6 +406,7 @@ impl Raft {
     fn cast_vote_to(&mut self, now: Duration, ballot: Ballot, recipients: VoteRecipients) {
         tracing::info!(term = %ballot.term, candidate = %ballot.leader.slot, "voting");
         self.raise_vote(ballot);
+        self.election.candidacy = (ballot.leader == self.id).then(|| self.create_candidacy(ballot));
         (self.election.unsent_vote, self.election.leader_heard_at) = (Some(recipients), None);
         self.election.restart_timer(now);
         self.send_stored_vote(now);
@@ -411,7 +425,9 @@ impl Raft {
             let last =
                 if ballot.leader == self.id { self.log.get_last() } else { self.get_vote_floor() };
             let (mark, incarnation) = (head.mark, Some(self.get_incarnation()));
-            let message = Message::Vote { ballot, last, mark, incarnation };
+            let answered = self.election.answered_campaign.filter(|it| it.0 == ballot);
+            let answered_nonce = Appended(answered.map(|(_, nonce)| nonce));
+            let message = Message::Vote { ballot, last, mark, incarnation, answered_nonce };
             match recipients {
                 VoteRecipients::Peers(priority) => self.broadcast(priority, &message),
                 VoteRecipients::Candidate(_) if ballot.leader.slot == self.id.slot => {}

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use leafsign_protocol::{ReplicaId, Slot, SlotSet, is_mutant};
 use serde::{Deserialize, Serialize};
 
+use super::Regions;
 use super::confirmation::{Confirmation, is_confirmed_quorum};
 use crate::quorum::is_majority;
 
@@ -28,6 +29,10 @@ impl Members {
         self.voter_sets.iter().flatten().map(|id| id.slot).collect()
     }
 
+    pub(super) fn has_even_set(&self) -> bool {
+        self.voter_sets.iter().any(|voters| voters.len().is_multiple_of(2))
+    }
+
     pub fn is_joint(&self) -> bool {
         self.voter_sets.len() > 1
     }
@@ -47,11 +52,12 @@ impl Members {
     /// Returns whether the IDs that `count_voter` counts satisfy H10 in every voter set.
     pub(super) fn has_confirmed_quorum(
         &self,
+        regions: &Regions,
         count_voter: impl Fn(ReplicaId) -> Option<Confirmation>,
     ) -> bool {
         self.check_voter_sets(|voters| {
-            let counted = voters.iter().filter_map(|id| count_voter(*id));
-            is_confirmed_quorum(counted, voters.len())
+            let counted = Vec::from_iter(voters.iter().map(|id| (id.slot, count_voter(*id))));
+            is_confirmed_quorum(counted.iter().copied(), regions)
         })
     }
 

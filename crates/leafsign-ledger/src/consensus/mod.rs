@@ -18,31 +18,36 @@ mod election;
 mod entry;
 mod follower;
 mod forks;
+mod forwarding;
 mod incarnation;
 mod log;
 mod mark_limit;
 mod members;
 mod proxy;
+mod regions;
 mod replication;
 #[cfg(test)]
 mod tests;
+mod ties;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use leafsign_protocol::{Ballot, Mark, Priority, ReplicaId, Slot, SlotSet, is_mutant};
+use leafsign_protocol::{Appended, Ballot, Mark, Priority, ReplicaId, Slot, SlotSet, is_mutant};
 use serde::{Deserialize, Serialize};
 
 use self::acknowledgements::Acknowledgements;
-pub use self::confirmation::Confirmation;
+pub use self::confirmation::{Confirmation, is_confirmed_quorum};
 use self::election::{Election, ReceivedVote};
 pub use self::entry::Entry;
+use self::forwarding::SharedAppend;
 pub use self::incarnation::Incarnation;
 use self::incarnation::OwnIncarnation;
 pub use self::log::Log;
 use self::mark_limit::MarkLimit;
 pub use self::members::Members;
+pub use self::regions::Regions;
 use self::replication::Replication;
 pub use crate::quorum::is_majority;
 use crate::reservations::{HeadUpdate, StoredHead};
@@ -72,6 +77,9 @@ pub struct Raft {
     incarnation: OwnIncarnation,
     /// The last head of each other slot that this process has written (H11).
     proxied_heads: BTreeMap<Slot, StoredHead>,
+    /// The last reported incarnation of each other slot.
+    peer_nonces: BTreeMap<Slot, u64>,
+    regions: Regions,
     permissions: Permissions,
     /// The slots that get the log even without a voter.
     learner_slots: SlotSet,
@@ -98,6 +106,8 @@ pub struct Permissions {
     /// False while nothing shows that the stores were not restored with the disks (S7), and
     /// while the log needs a migration.
     pub may_campaign: bool,
+    /// False while a follower may not decode [`Message::SharedAppend`].
+    pub may_share_appends: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -154,6 +164,8 @@ pub enum Message {
         last: Option<Mark>,
         mark: Option<Mark>,
         incarnation: Option<Incarnation>,
+        /// The candidate's incarnation, if the sender has received its own vote for `ballot`.
+        answered_nonce: Appended<Option<u64>>,
     },
     /// The sender has fsynced its log up to `durable`, but cannot move its head's `mark` there.
     /// Another follower gets no `mark`.
@@ -170,6 +182,8 @@ pub enum Message {
         previous: Option<Mark>,
         entries: Vec<Bytes>,
     },
+    /// An append that the receiver passes on within its region. Since cluster version 5.
+    SharedAppend(Box<SharedAppend>),
 }
 
 #[derive(Clone, Debug)]
@@ -215,6 +229,8 @@ impl Raft {
             adopted_vote: Ballot::default(),
             incarnation: OwnIncarnation::new(id.nonce),
             proxied_heads: BTreeMap::new(),
+            peer_nonces: BTreeMap::new(),
+            regions: Regions::default(),
             permissions: Permissions::default(),
             learner_slots: SlotSet::default(),
             log_generation: 0,
@@ -321,6 +337,10 @@ impl Raft {
             Message::Append { ballot, stream, previous, entries, unmarked_count } => {
                 self.handle_append(now, ballot, stream, previous, entries, unmarked_count)
             }
+            Message::SharedAppend(append) => {
+                let own_append = self.forward_append(*append);
+                self.handle_message(now, from, own_append)
+            }
             Message::RelayAppend { ballot, previous, entries } => {
                 self.handle_relayed_append(ballot, previous, entries)
             }
@@ -343,9 +363,16 @@ impl Raft {
             Message::CatchUp { .. } => {}
             Message::RequestPreVote { last } => self.handle_pre_vote_request(now, from, last),
             Message::GrantPreVote { vote } => self.handle_pre_vote(now, from, vote),
-            Message::Vote { ballot, last, mark, incarnation } => {
-                self.handle_vote(now, ReceivedVote { from, ballot, last, mark, incarnation })
-            }
+            Message::Vote {
+                ballot,
+                last,
+                mark,
+                incarnation,
+                answered_nonce: Appended(answered_nonce),
+            } => self.handle_vote(
+                now,
+                ReceivedVote { from, ballot, last, mark, incarnation, answered_nonce },
+            ),
             Message::Progress { durable: Some(mark), .. } if !self.is_leader() => {
                 self.record_sync(from, mark)
             }
@@ -377,6 +404,15 @@ impl Raft {
     /// Appends an entry, and returns its index. This replica must lead.
     pub fn propose(&mut self, now: Duration, payload: &[u8]) -> u64 {
         self.append_own_entry(now, None, payload)
+    }
+
+    pub fn get_regions(&self) -> &Regions {
+        &self.regions
+    }
+
+    /// A slot keeps the first region that this process learns for it.
+    pub fn add_regions(&mut self, regions: &Regions) {
+        self.regions.add_missing(regions);
     }
 
     pub fn set_permissions(&mut self, permissions: Permissions) {

@@ -40,10 +40,13 @@ impl Raft {
         let usable_heads = heads.iter().filter(|head| {
             count_voter(head.id).is_none() && head.vote <= blocked.vote && self.can_use_head(head)
         });
-        let is_sufficient = self.has_confirmed_quorum(|voter| {
-            let head = usable_heads.clone().find(|head| head.id == voter);
-            count_voter(voter).or(head.map(Confirmation::from_proxied_head))
-        });
+        let find_proxy = |voter: ReplicaId| {
+            usable_heads.clone().find(|head| head.id == voter).map(Confirmation::from_proxied_head)
+        };
+        let count_answer = |voter| self.count_answer(voter, blocked.vote).or(find_proxy(voter));
+        let is_sufficient = self
+            .has_confirmed_quorum(|voter| count_voter(voter).or(find_proxy(voter)))
+            || (blocked.mark.is_none() && self.has_confirmed_quorum(count_answer));
         let plan_write = |head: &Head| {
             let mark = std::cmp::max_by_key(head.mark, blocked.mark, |it| it.map(|it| it.position));
             (*head, HeadUpdate { mark, ..blocked })
@@ -75,7 +78,7 @@ impl Raft {
         &self,
         count_voter: impl Fn(ReplicaId) -> Option<Confirmation>,
     ) -> bool {
-        self.log.get_members().has_confirmed_quorum(count_voter)
+        self.log.get_members().has_confirmed_quorum(&self.regions, count_voter)
     }
 
     pub(super) fn find_proxied_head(&self, voter: ReplicaId) -> Option<&Head> {

@@ -10,6 +10,7 @@ use leafsign_flow::{DelayWindow, Permit};
 use leafsign_protocol::{Ballot, Mark, Priority, ReplicaId, Slot, SlotSet};
 
 use super::election::get_next_ballot;
+use super::forwarding::{Route, SharedAppend};
 use super::{Entry, Members, Message, Output, Raft};
 
 /// Bytes of entries in one append, unless a single entry is larger.
@@ -26,27 +27,28 @@ pub(super) struct Replication {
     heartbeat_count: u64,
     /// Until then, it leads even without a quorum.
     earliest_resignation_at: Duration,
-    followers: BTreeMap<Slot, Follower>,
+    pub followers: BTreeMap<Slot, Follower>,
     /// See [`Raft::set_target_slots`].
     target_slots: Option<SlotSet>,
 }
 
 #[derive(Clone, Debug)]
-struct Follower {
+pub(super) struct Follower {
     id: Option<ReplicaId>,
+    pub route: Route,
     /// Numbers the restarts of the stream, so that each gap causes one.
-    stream: u64,
+    pub stream: u64,
     /// `None` while the follower's log has no entry in common with this one.
-    next_index: Option<u64>,
-    durable_count: u64,
+    pub next_index: Option<u64>,
+    pub durable_count: u64,
     /// Whether its last report came from a head, without which it is not promoted.
     has_head: bool,
     window: DelayWindow,
     /// The end of each unacknowledged append.
     in_flight: VecDeque<(u64, Permit)>,
-    sent_at: Duration,
+    pub sent_at: Duration,
     /// Its last report from a head.
-    heard_at: Duration,
+    pub heard_at: Duration,
     /// A learner is promoted if it has this many entries by this time.
     promotion_goal: (u64, Duration),
 }
@@ -58,7 +60,7 @@ impl Replication {
 }
 
 impl Follower {
-    fn restart_stream(&mut self, next_index: Option<u64>) {
+    pub fn restart_stream(&mut self, next_index: Option<u64>) {
         self.in_flight.drain(..).for_each(|(_, permit)| self.window.cancel(permit));
         (self.stream, self.next_index) = (self.stream + 1, next_index);
     }
@@ -108,6 +110,7 @@ impl Raft {
             let last = vote.map(|vote| vote.last).filter(|last| self.log.can_continue(*last));
             followers.entry(slot).or_insert_with(|| Follower {
                 id: vote.map(|vote| vote.from),
+                route: Route::Direct { retry_at: now },
                 stream: 1,
                 next_index: Some(last.map_or(self.log.get_next_index(), count_entries)),
                 durable_count: 0,
@@ -174,6 +177,7 @@ impl Raft {
             Priority::Control,
             &Message::Heartbeat { ballot: self.vote, sequence, commit, successor },
         );
+        self.update_routes(now, timeout + self.config.heartbeat_interval);
         // An append that a reset has lost is noticed only when another one follows it. That one also
         // replaces a lost acknowledgement of this leader, for which the follower's mark waits (H12).
         for slot in self.list_peer_slots() {
@@ -284,26 +288,35 @@ impl Raft {
         true
     }
 
-    fn send_appends(&mut self, now: Duration, to: Slot) {
+    pub(super) fn send_appends(&mut self, now: Duration, to: Slot) {
         let marked_count = self.get_leader_marked_count();
-        let replication = self.replication.as_mut().expect("only a leader sends appends");
-        let follower = replication.followers.get_mut(&to).expect("each peer has a stream");
-        if follower.next_index.is_some_and(|index| index < self.log.get_first_index()) {
-            follower.restart_stream(None);
-        }
-        while follower.window.get_available() > 0
-            && let Some(index) =
-                follower.next_index.filter(|index| *index < self.log.get_next_index())
-        {
+        loop {
+            let replication = self.replication.as_mut().expect("only a leader sends appends");
+            let follower = replication.followers.get_mut(&to).expect("each peer has a stream");
+            if follower.next_index.is_some_and(|index| index < self.log.get_first_index()) {
+                follower.restart_stream(None);
+            }
+            let is_open =
+                follower.window.get_available() > 0 && follower.route.find_forwarder().is_none();
+            let Some(index) =
+                follower.next_index.filter(|index| is_open && *index < self.log.get_next_index())
+            else {
+                return;
+            };
             let entries = self.log.copy_entries(index, MAX_APPEND_BYTES);
             let byte_count = entries.iter().map(|bytes| bytes.len()).sum();
             let end = index + entries.len() as u64;
             follower.in_flight.push_back((end, follower.window.acquire(now, byte_count)));
             (follower.next_index, follower.sent_at) = (Some(end), now);
-            let (stream, previous) = (follower.stream, self.log.get_mark_before(index));
-            let unmarked_count = end.saturating_sub(marked_count);
-            let message =
-                Message::Append { ballot: self.vote, stream, previous, entries, unmarked_count };
+            let append = SharedAppend {
+                ballot: self.vote,
+                stream: follower.stream,
+                previous: self.log.get_mark_before(index),
+                entries,
+                unmarked_count: end.saturating_sub(marked_count),
+                receivers: self.advance_receivers(now, to, end),
+            };
+            let message = append.into_message();
             self.outputs.push(Output::Send { to, priority: Priority::Log, message });
         }
     }
@@ -365,7 +378,7 @@ impl Raft {
         self.replication.as_ref().is_some_and(|it| it.followers.contains_key(&slot))
     }
 
-    fn get_follower(&mut self, slot: Slot) -> &mut Follower {
+    pub(super) fn get_follower(&mut self, slot: Slot) -> &mut Follower {
         let replication = self.replication.as_mut().expect("only a leader has followers");
         replication.followers.get_mut(&slot).expect("each peer has a stream")
     }

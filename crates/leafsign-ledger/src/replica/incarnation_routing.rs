@@ -8,7 +8,7 @@ use super::Replica;
 use super::messages::{IncarnationReport, PeerStatus};
 use super::recovery::{GroupView, HeadsAssessment, NodeReport};
 use super::seal_cause::SealCause;
-use super::single_rollback::{can_one_store_explain_commit, is_one_store_behind};
+use super::single_rollback::{can_one_domain_explain_commit, is_one_domain_behind};
 use crate::consensus::Confirmation;
 use crate::reservations::Head;
 
@@ -100,9 +100,10 @@ impl Replica {
         let heads = Vec::from_iter(statuses.iter().filter_map(|status| status.find_head()));
         let is_confirmed =
             |head: &Head| self.predict_confirmation(head.id.slot) == Confirmation::Confirmed;
+        let (members, regions) = (self.raft.get_log().get_members(), self.raft.get_regions());
         // Commits before cluster version 4 did not wait for confirmed voters.
         let is_tolerated = self.summary.header.has_version_4()
-            && is_one_store_behind(&heads, nodes.highest_commit, is_confirmed);
+            && is_one_domain_behind(members, regions, &heads, nodes.highest_commit, is_confirmed);
         let is_accepted = self.confirmations.accepted_commit_count == Some(nodes.commit_count);
         match nodes.assess_heads(&heads) {
             HeadsAssessment::Behind if is_tolerated || is_accepted => HeadsAssessment::Current,
@@ -110,8 +111,8 @@ impl Replica {
         }
     }
 
-    /// Returns whether the heads lack a commit as they would after the rollback of one store with a
-    /// disk, beside a replica that lagged. Every voter would vote for this log, so H10 covers that case.
+    /// Returns whether the heads lack a commit as they would after the rollback of one store or region,
+    /// beside a replica that lagged. Every voter would vote for this log, so H10 covers that case.
     pub(super) fn may_be_single_rollback(&self, view: &GroupView<'_>) -> bool {
         let (members, commit) = (view.log.get_members(), view.nodes.highest_commit);
         let heads = Vec::from_iter(view.statuses.iter().filter_map(|it| it.find_owned_head()));
@@ -122,7 +123,7 @@ impl Replica {
             && heads
                 .iter()
                 .all(|head| members.is_promoted(head.id) && view.is_vote_counted(head.id))
-            && can_one_store_explain_commit(members, &heads, commit)
+            && can_one_domain_explain_commit(members, self.raft.get_regions(), &heads, commit)
             && view.statuses.iter().any(|status| status.disk.last < commit)
     }
 
@@ -132,8 +133,9 @@ impl Replica {
         view: &GroupView<'_>,
         peer_heads: &[Head],
     ) -> Option<SealCause> {
+        // The votes of the next campaign are newer than every running incarnation.
         let predict_own_vote = |voter: ReplicaId| {
-            view.is_vote_counted(voter).then(|| self.predict_confirmation(voter.slot))
+            view.is_vote_counted(voter).then(|| self.predict_confirmation(voter.slot).to_current())
         };
         let predict_vote = |voter: ReplicaId| {
             let head = peer_heads.iter().find(|it| it.id == voter && self.raft.can_use_head(it));

@@ -173,6 +173,8 @@ pub struct StatusReport {
     pub details: Appended<StatusDetails>,
     /// Those of the sender's applied state, from cluster version 5 on.
     pub replicas: Appended<Option<Arc<leafsign_protocol::ReplicaSet>>>,
+    /// Those of the sender's configuration. A replica that was started before a change lacks some.
+    pub regions: Appended<consensus::Regions>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

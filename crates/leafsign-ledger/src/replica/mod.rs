@@ -90,7 +90,7 @@ use self::signers::Signers;
 use self::stalls::StallMonitor;
 use self::stores::Stores;
 use self::timers::{Timer, Timers};
-use crate::consensus::{Log, Output, Raft};
+use crate::consensus::{Log, Output, Raft, Regions};
 use crate::disk::{HistoryEpochs, Metadata};
 use crate::reservations::Head;
 use crate::timing::{
@@ -191,13 +191,15 @@ impl Replica {
             "the log does not follow the state"
         );
         let id = create_id(config.slot, now.entropy);
+        let mut raft = Raft::new(config.get_consensus_config(), id, log, now.monotonic);
+        raft.add_regions(&Regions::from_names(&config.regions));
         let mut replica = Self {
             now,
             started_at: now.monotonic,
             draw_count: 0,
             phase: Phase::Following,
             timers: Timers::default(),
-            raft: Raft::new(config.get_consensus_config(), id, log, now.monotonic),
+            raft,
             dispatched_count: summary.get_applied_count(),
             unapplied_bytes: 0,
             next_entry_drop_at: now.monotonic,

@@ -6,7 +6,7 @@ use leafsign_protocol::{Address, Priority, Slot};
 
 use super::messages::{PeerFrame, PeerMessage, PeerStatus, StatusReport};
 use super::{Action, Replica};
-use crate::consensus::Message;
+use crate::consensus::{Message, Regions};
 use crate::work::Read;
 
 /// A follower drops appends while more entries, or more bytes, wait for its applier.
@@ -37,13 +37,17 @@ impl Replica {
             message,
             PeerMessage::Forward(_)
                 | PeerMessage::CopyReply(_)
-                | PeerMessage::Consensus(Message::Append { .. } | Message::RelayAppend { .. })
+                | PeerMessage::Consensus(
+                    Message::Append { .. } | Message::RelayAppend { .. } | Message::SharedAppend(_)
+                )
         );
         let has_correct_clock = is_data
             && self.peers.find_peer(from).is_some_and(|peer| peer.clock_offset_ms.is_none());
         let clock_offset_ms = self.find_clock_offset(wall_time_ms).filter(|_| !has_correct_clock);
         let now = self.now.monotonic;
-        if let PeerMessage::Forward(_) | PeerMessage::Consensus(Message::Append { .. }) = message {
+        if let PeerMessage::Forward(_)
+        | PeerMessage::Consensus(Message::Append { .. } | Message::SharedAppend(_)) = message
+        {
             self.backlog.record_data_frame(from, self.now.wall_time_ms, wall_time_ms);
         }
         match message {
@@ -99,6 +103,7 @@ impl Replica {
         {
             report.incarnation.0 = Some(self.create_incarnation_report(slot));
             report.health.0 = Some(health);
+            report.regions.0 = Regions::from_names(&self.config.regions);
             report.replicas.0.clone_from(&replicas);
             report.details.0.last_mark = self.find_last_viable_entry();
             report.revocations.0 = self.list_reported_revocations();
@@ -125,7 +130,9 @@ impl Replica {
             return self.backlog.get_follower_delay(now, self.raft.get_vote().leader.slot);
         }
         let follower_count = self.get_voter_slots().len() / 2;
-        self.backlog.get_leader_delay(now, &self.peers.list_ready_slots(now), follower_count)
+        let ready_slots = self.peers.list_ready_slots(now).into_iter();
+        let links = Vec::from_iter(ready_slots.map(|slot| self.raft.get_append_link(slot)));
+        self.backlog.get_leader_delay(now, &links, follower_count)
     }
 
     /// Returns how far `wall_time_ms` is ahead of this replica's clock, if that exceeds the tolerance.
@@ -140,6 +147,10 @@ impl Replica {
         if let Some((nonce, position)) = report.incarnation.0.and_then(|it| it.confirmed_receiver) {
             self.raft.confirm_incarnation(nonce, position);
         }
+        if let Some(own) = report.incarnation.0 {
+            self.raft.record_peer_incarnation(slot, own.incarnation.nonce);
+        }
+        self.raft.add_regions(&report.regions.0);
         self.raft.record_peer_entry(report.status.find_head().and_then(|head| head.mark));
         let outcome = self.peers.record_report(self.now.monotonic, own_id, report, clock_offset_ms);
         if outcome.has_unsent_echo {

@@ -221,6 +221,7 @@ impl Peers {
                     health,
                     revocations,
                     details: Appended(details),
+                    regions: Appended::default(),
                     replicas: Appended::default(),
                 },
             )

@@ -94,6 +94,7 @@ impl Replica {
             full_copies: Appended(Some(self.list_full_copies())),
             unretired_stores: Appended(unretired_stores),
             generation: Appended(self.describe_generation()),
+            regions: Appended(self.raft.get_regions().list_names()),
             membership: Appended(Some(self.describe_membership())),
             archive_verification: Appended(self.describe_prefix_verification()),
         }

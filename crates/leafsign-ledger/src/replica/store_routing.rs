@@ -28,6 +28,7 @@ impl Replica {
         self.raft.set_permissions(Permissions {
             can_write_head,
             may_campaign: self.gate.may_campaign() && !self.is_sealed && !self.needs_migration(),
+            may_share_appends: self.summary.header.has_version_5(),
         });
         self.route_head_event(event);
         let campaign_time_ms = (!self.has_surviving_majority()).then_some(self.now.wall_time_ms);
@@ -130,11 +131,13 @@ impl Replica {
     }
 
     /// Returns whether this replica's head must move, and the group can commit without it meanwhile.
+    /// One or two replicas never can, so they pause for the transfer.
     fn has_spare_vote(&self) -> bool {
         let ready = self.peers.list_statuses(self.now.monotonic).filter(|status| status.is_ready);
+        let slots = self.get_voter_slots();
         self.stores.is_head_moving()
             && self.is_committing()
-            && self.get_voter_slots().has_majority(ready.map(|status| status.disk.id.slot))
+            && (slots.len() <= 2 || slots.has_majority(ready.map(|status| status.disk.id.slot)))
     }
 
     fn route_head_event(&mut self, event: Option<HeadEvent>) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::Parser;
 use leafsign_testkit::simulator::{
-    DEFAULT_SEED_TIMEOUT, SeedRunner, SimulationSummary, run_seed, start_log,
+    DEFAULT_SEED_TIMEOUT, SeedRunner, SimulationSummary, run_layout_seed, run_seed, start_log,
 };
 use tracing_subscriber::filter::Targets;
 
@@ -26,6 +26,9 @@ struct Args {
     /// A seed that runs for this many seconds of real time fails as an endless loop.
     #[arg(long, default_value_t = DEFAULT_SEED_TIMEOUT.as_secs())]
     seed_timeout_seconds: u64,
+    /// Draw 1 to 7 replicas and stores, instead of the layouts of release 0.4.0.
+    #[arg(long)]
+    all_layouts: bool,
     /// Log to standard error with this filter, such as `warn,leafsign=debug`.
     #[arg(long)]
     log: Option<Targets>,
@@ -41,6 +44,7 @@ fn main() -> anyhow::Result<ExitCode> {
         let seed_timeout = Duration::from_secs(args.seed_timeout_seconds);
         let runner = SeedRunner { thread_count: args.threads.get(), seed_timeout };
         let seeds = args.first_seed..args.first_seed + args.seed_count;
+        let run_seed = if args.all_layouts { run_layout_seed } else { run_seed };
         runner.run_seeds(seeds, run_seed, |seed, violation| {
             eprintln!("seed {seed} fails the check {:?}", violation.property)
         })

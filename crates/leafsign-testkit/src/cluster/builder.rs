@@ -23,6 +23,7 @@ pub struct ClusterBuilder<'a> {
     binary: PathBuf,
     ledger_count: usize,
     signer_count: usize,
+    region_count: usize,
     ledger_toml: String,
     signer_toml: String,
     reservation_stores: Option<Vec<String>>,
@@ -36,6 +37,7 @@ impl<'a> ClusterBuilder<'a> {
             binary: std::path::absolute(binary.into()).unwrap(),
             ledger_count: 3,
             signer_count: 2,
+            region_count: 1,
             ledger_toml: String::new(),
             signer_toml: String::new(),
             reservation_stores: None,
@@ -49,6 +51,11 @@ impl<'a> ClusterBuilder<'a> {
 
     pub fn signer_count(self, signer_count: usize) -> Self {
         Self { signer_count, ..self }
+    }
+
+    /// Gives each region the same count of consecutive slots. All signers are in the first.
+    pub fn region_count(self, region_count: usize) -> Self {
+        Self { region_count, ..self }
     }
 
     /// Adds lines such as `timing.max_pause_ms = 2000` to every replica's configuration.
@@ -98,6 +105,7 @@ impl<'a> ClusterBuilder<'a> {
             reservation_stores: self.reservation_stores.unwrap_or(default_stores),
             signers: create_nodes("signer", self.signer_count),
             ledgers: create_nodes("ledger", self.ledger_count),
+            region_count: self.region_count,
             spare_ports: ports,
             settings: format!("[ledger]\n{}[signer]\n{}", self.ledger_toml, self.signer_toml),
             admin_token: String::new(),

@@ -36,6 +36,7 @@ pub struct Cluster {
     /// In slot order.
     pub ledgers: Vec<Node>,
     /// Free ports for nodes that a test adds.
+    region_count: usize,
     pub spare_ports: Range<u16>,
     /// The URLs for [`Self::write_spec`].
     pub reservation_stores: Vec<String>,
@@ -278,12 +279,17 @@ impl Cluster {
             [] => String::new(),
             urls => format!("reservation_stores = {}\n", toml::Value::from(urls.to_vec())),
         };
-        let spec = format!(
+        let mut regions = self.ledgers.chunks(self.ledgers.len().div_ceil(self.region_count));
+        let mut spec = format!(
             "{stores}data_root = \"../data\"\n{}[[regions]]\nname = \"local\"\nledgers = [\n{}]\nsigners = [\n{}]\n",
             self.settings,
-            format_nodes(&self.ledgers, false),
+            format_nodes(regions.next().expect("a cluster has a replica"), false),
             format_nodes(&self.signers, true)
         );
+        for (index, ledgers) in regions.enumerate() {
+            let ledgers = format_nodes(ledgers, false);
+            spec += &format!("[[regions]]\nname = \"remote-{index}\"\nledgers = [\n{ledgers}]\n");
+        }
         std::fs::write(self.directory().join("spec.toml"), spec).unwrap();
     }
 

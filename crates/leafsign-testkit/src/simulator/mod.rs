@@ -87,6 +87,21 @@ pub fn run_seed(seed: u64) -> Report {
     if seed % PREFIX_SEED_PERIOD == PREFIX_SEED_PERIOD - 1 {
         (settings.first_version, settings.has_unanchored_prefix) = (4, true);
     }
+    run_random_faults(seed, rng, settings)
+}
+
+/// Like [`run_seed`], with any count of replicas. Most seeds give each replica its own store.
+pub fn run_layout_seed(seed: u64) -> Report {
+    let mut rng = Rng::with_seed(seed);
+    let replica_count = settings::choose(&mut rng, &[1, 2, 4, 5, 6, 6, 6, 6, 7]);
+    let store_count = settings::choose(&mut rng, &[replica_count, replica_count, 3]).into();
+    let first_version = leafsign_ledger::state::CLUSTER_VERSION;
+    let settings =
+        Settings { replica_count, store_count, first_version, ..Settings::generate(&mut rng) };
+    run_random_faults(seed, rng, settings)
+}
+
+fn run_random_faults(seed: u64, mut rng: Rng, settings: Settings) -> Report {
     run_scenario(seed, settings, |world| {
         if world.settings.has_unanchored_prefix {
             world.start_workload();

@@ -97,6 +97,8 @@ struct Link {
     last_delivery_us: [u64; 3],
     cut: Cut,
     cut_until_ms: u64,
+    /// Its part of [`Network::data_len`].
+    data_len: u64,
 }
 
 impl NodeId {
@@ -189,6 +191,7 @@ impl Network {
         let is_data = is_between_replicas && priority > Some(Priority::Control);
         self.data_len += if is_data { len } else { 0 };
         let (limit, link) = (self.bandwidth_limit, self.get_link(packet.from, packet.to));
+        link.data_len += if is_data { len } else { 0 };
         if link.cut != Cut::Hold && now_ms < link.cut_until_ms {
             return None;
         }
@@ -217,12 +220,17 @@ impl Network {
         self.packets.insert((delivery_ms, self.sent_count), packet);
     }
 
+    pub fn get_link_data_len(&self, from: NodeId, to: NodeId) -> u64 {
+        self.links.get(&(from, to)).map_or(0, |link| link.data_len)
+    }
+
     fn get_link(&mut self, from: NodeId, to: NodeId) -> &mut Link {
         self.links.entry((from, to)).or_insert_with(|| Link {
             latency_ms: self.rng.u64(..=self.max_latency_ms),
             last_delivery_us: [0; 3],
             cut: Cut::Drop,
             cut_until_ms: 0,
+            data_len: 0,
         })
     }
 }

@@ -252,7 +252,10 @@ impl Schedule {
         let divisor = choose(&mut rng, &[1, 1, 3]);
         let (kinds, is_operator_careless) = match rng.u8(..100) {
             0..15 => ([BENIGN_KINDS, DISK_LOSS_KINDS, STORE_LOSS_KINDS].concat(), false),
-            15..22 => ([BENIGN_KINDS, ALTERATION_KINDS].concat(), false),
+            // Fewer than three replicas cannot outvote one with wrong memory.
+            15..22 if settings.replica_count >= 3 => {
+                ([BENIGN_KINDS, ALTERATION_KINDS].concat(), false)
+            }
             22..42 if tolerates_rollback => {
                 ([BENIGN_KINDS, DISK_LOSS_KINDS, SINGLE_ROLLBACK_KINDS].concat(), false)
             }
@@ -401,7 +404,7 @@ impl Schedule {
         self.rng.shuffle(&mut others);
         let list_nodes =
             |slots: &[Slot]| Vec::from_iter(slots.iter().copied().map(NodeId::Replica));
-        let (lagging, stopped) = others.split_at(world.settings.get_majority_count() - 1);
+        let (lagging, stopped) = others.split_at((world.list_slots().len() - 1) / 2);
         let (now_ms, duration_ms) = (world.now_ms, self.rng.u64(200..2000));
         let signers = (0..world.signers.len()).map(NodeId::Signer).collect();
         let (snapshot, downtime_ms) = (world.snapshots.len(), self.rng.u64(..8000));
@@ -515,7 +518,7 @@ impl Schedule {
         let majority_count = world.settings.get_majority_count();
         let is_majority = self.rng.u8(..100) < self.majority_percent;
         let counts =
-            if is_majority { majority_count..2 * majority_count } else { 1..majority_count };
+            if is_majority { majority_count..2 * majority_count } else { 1..majority_count.max(2) };
         let first = self.choose_slot(world);
         let mut slots = world.list_slots();
         self.rng.shuffle(&mut slots);

@@ -9,7 +9,7 @@ use leafsign_ledger::{Policy, ReplicaConfig, Timing};
 use leafsign_protocol::Slot;
 use leafsign_signer::core::CoreConfig;
 
-use super::store::{KEY_ENCRYPTION_KEY, list_store_urls};
+use super::store::{KEY_ENCRYPTION_KEY, STORE_SETS, list_store_urls};
 
 /// Unix time in milliseconds at which every run starts.
 pub const START_TIME_MS: u64 = 1_800_000_000_000;
@@ -21,7 +21,7 @@ pub(super) const ARCHIVE_SEGMENT_LEN: u64 = 64 << 10;
 pub struct Settings {
     pub replica_count: u8,
     pub signer_count: usize,
-    /// One or three, at the start.
+    /// At the start.
     pub store_count: usize,
     /// The highest cluster version of the first build: that of this release or of the previous one.
     /// An upgrade during the run installs a build with the next version.
@@ -108,9 +108,10 @@ impl Settings {
         }
     }
 
-    /// Returns the index of the first configuration's stores in [`STORE_SETS`](super::store::STORE_SETS).
+    /// Returns the index of the first configuration's stores in [`STORE_SETS`].
     pub fn get_first_store_set(&self) -> usize {
-        usize::from(self.store_count == 1)
+        let is_first = |set: &&[usize]| set.iter().copied().eq(0..self.store_count);
+        STORE_SETS.iter().position(is_first).expect("a set has the first stores")
     }
 
     pub fn get_majority_count(&self) -> usize {
@@ -137,6 +138,10 @@ impl Settings {
         config.head_stores = (0..usize::from(self.replica_count))
             .map(|index| (index + build.head_store_offset) % store_count)
             .collect();
+        // As `cluster init` does, for the layouts that release 0.4.0 does not run.
+        if ![3, 5].contains(&self.replica_count) || ![1, 3].contains(&self.store_count) {
+            config.regions = (0..self.replica_count).map(|slot| (slot % 3).to_string()).collect();
+        }
         config.follower_commit = self.follower_commit;
         // The simulated disks are small, and a full one must stop its replica.
         (config.log_retention_len, config.min_free_bytes) =

@@ -13,11 +13,23 @@ use leafsign_store::compute_content_etag;
 
 use super::store_responses::ResponseLog;
 
-pub const STORE_COUNT: usize = 6;
+pub const STORE_COUNT: usize = 7;
 /// The stores that a configuration can name. A move goes from any of these sets to any other.
-pub const STORE_SETS: [&[usize]; 7] =
-    [&[0, 1, 2], &[0], &[3, 4, 5], &[0, 1, 3], &[4], &[5], &[1, 2, 0]];
-/// Only scripts use the later [`STORE_SETS`].
+pub const STORE_SETS: [&[usize]; 12] = [
+    &[0, 1, 2],
+    &[0],
+    &[3, 4, 5],
+    &[0, 1, 3],
+    &[4],
+    &[5],
+    &[1, 2, 0],
+    &[0, 1],
+    &[0, 1, 2, 3],
+    &[0, 1, 2, 3, 4],
+    &[0, 1, 2, 3, 4, 5],
+    &[0, 1, 2, 3, 4, 5, 6],
+];
+/// No random move goes to the later [`STORE_SETS`].
 pub const RANDOM_STORE_SET_COUNT: usize = 5;
 /// The store of [`super::Fault::RollBackOneStore`].
 pub const ROLLED_BACK_STORE_INDEX: usize = 1;

@@ -151,6 +151,11 @@ impl World {
         self.network.data_len
     }
 
+    /// Returns the part of [`Self::get_bulk_len`] that `from` has sent to `to`.
+    pub fn get_link_bulk_len(&self, from: NodeId, to: NodeId) -> u64 {
+        self.network.get_link_data_len(from, to)
+    }
+
     /// Returns the bytes of all files of `slot`.
     pub fn get_disk_len(&self, slot: Slot) -> u64 {
         self.replicas[&NodeId::Replica(slot)].disk.get_used_len()

@@ -11,6 +11,7 @@ mod generations;
 mod interrupted_moves;
 mod kept_entries;
 mod key_import;
+mod layouts;
 mod limits;
 mod liveness;
 mod losses_during_moves;

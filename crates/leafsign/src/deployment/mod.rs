@@ -268,6 +268,10 @@ fn create_node_config(spec: &Spec, node: &Node) -> anyhow::Result<Table> {
             let indexes = Vec::from_iter(spec.head_stores.iter().map(|index| *index as i64));
             table.insert(HEADS_FIELD.into(), indexes.into());
         }
+        // Release 0.4.0 refuses the field, so the layouts that it runs go without it.
+        if ![3, 5].contains(&spec.ledgers.len()) || ![1, 3].contains(&urls.len()) {
+            table.insert("regions".into(), spec.list_ledger_regions().into());
+        }
         table.insert(STORES_FIELD.into(), urls.into());
     } else {
         table.insert("name".into(), node.name.as_str().into());

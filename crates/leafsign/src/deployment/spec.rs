@@ -128,6 +128,15 @@ impl Spec {
         self.ledgers.iter().chain(&self.signers)
     }
 
+    /// Returns the region of each slot, which is empty for a removed one.
+    pub fn list_ledger_regions(&self) -> Vec<String> {
+        let find_region = |address: &String| {
+            let node = self.ledgers.iter().find(|node| node.address == *address);
+            node.map(|node| node.region.clone()).unwrap_or_default()
+        };
+        self.ledger_addresses.iter().map(find_region).collect()
+    }
+
     pub fn list_ledger_addresses(&self) -> Vec<String> {
         self.ledger_addresses.clone()
     }
@@ -243,7 +252,9 @@ impl NodeFields {
             Value::Table(fields) => table.extend(fields.clone()),
             _ => bail!("write \"HOST\", \"HOST:PORT\" or {{ host = \"HOST\", port = PORT }}"),
         }
-        ensure!(!table.contains_key("ledgers"), "`ledgers` follows from the spec; remove it");
+        for field in ["ledgers", "regions"] {
+            ensure!(!table.contains_key(field), "`{field}` follows from the spec; remove it");
+        }
         if let Some(field) =
             [STORES_FIELD, HEADS_FIELD].into_iter().find(|field| table.contains_key(*field))
         {

@@ -44,6 +44,9 @@ pub struct LedgerConfig {
     /// See [`ReplicaConfig::head_stores`].
     #[serde(default)]
     pub head_stores: Vec<usize>,
+    /// See [`ReplicaConfig::regions`].
+    #[serde(default)]
+    pub regions: Vec<String>,
     pub tls: TlsFiles,
     #[serde(default)]
     pub timing: Timing,
@@ -65,6 +68,12 @@ impl LedgerConfig {
         if !slots.contains(config.slot) {
             let problem = format!("it is {}, but `ledgers` lists only {slots}", config.slot.0);
             return Err(ConfigError::for_field(path, "slot", problem));
+        }
+        if ![0, config.ledgers.len()].contains(&config.regions.len()) {
+            let (count, expected) = (config.regions.len(), config.ledgers.len());
+            let problem =
+                format!("it has {count} names; list one for each of the {expected} `ledgers`");
+            return Err(ConfigError::for_field(path, "regions", problem));
         }
         resolve_path(path, &mut config.data_dir);
         resolve_path(path, &mut config.key_encryption_key_file);
@@ -91,6 +100,7 @@ impl LedgerConfig {
         config.timing = self.timing;
         config.reservation_stores.clone_from(&self.reservation_stores);
         config.head_stores.clone_from(&self.head_stores);
+        config.regions.clone_from(&self.regions);
         config.follower_commit = self.follower_commit.unwrap_or(config.follower_commit);
         config.duplicate_head_writes =
             self.duplicate_head_writes.unwrap_or(config.duplicate_head_writes);

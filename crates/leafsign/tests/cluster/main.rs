@@ -56,6 +56,7 @@ mod sign_batch;
 mod signer_instances;
 mod signing;
 mod signing_fixture;
+mod six_replicas;
 mod store_addresses;
 mod store_certificates;
 mod token_ids;

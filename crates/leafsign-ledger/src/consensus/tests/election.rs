@@ -127,7 +127,8 @@ fn replica_on_an_old_disk_passes_no_vote_on() {
     group.restart_process(2, old_disk);
     let ballot = get_next_ballot(ballot, group.heads[2].id);
     let incarnation = Some(group.get_raft(1).get_incarnation());
-    let message = Message::Vote { ballot, last: mark, mark, incarnation };
+    let message =
+        Message::Vote { ballot, last: mark, mark, incarnation, answered_nonce: Default::default() };
     group.deliver_frame(2, Frame { from, to: Slot(2), message });
     assert!(!group.write_head(2) && group.frames.is_empty());
 }
@@ -187,7 +188,13 @@ fn keeps_leading_beside_a_head_that_a_later_epoch_has_claimed() {
     group.heads[2].vote = Ballot { term, leader: from };
     group.read_head(2);
     let incarnation = Some(group.get_raft(2).get_incarnation());
-    let vote = Message::Vote { ballot: group.heads[2].vote, last: None, mark: None, incarnation };
+    let vote = Message::Vote {
+        ballot: group.heads[2].vote,
+        last: None,
+        mark: None,
+        incarnation,
+        answered_nonce: Default::default(),
+    };
     group.frames.extend([0, 1].map(|slot| Frame { from, to: Slot(slot), message: vote.clone() }));
     let mark = group.propose(0, b"entry");
     group.run_until_idle(&ALL);
@@ -224,7 +231,17 @@ fn ignores_a_vote_below_the_ballot_that_earlier_votes_have_won() {
     let incarnations = ALL.map(|index| group.get_raft(index).get_incarnation());
     let create_vote = |from: ReplicaId, ballot, last| {
         let (mark, incarnation) = (None, Some(incarnations[usize::from(from.slot.0)]));
-        Frame { from, to: Slot(1), message: Message::Vote { ballot, last, mark, incarnation } }
+        Frame {
+            from,
+            to: Slot(1),
+            message: Message::Vote {
+                ballot,
+                last,
+                mark,
+                incarnation,
+                answered_nonce: Default::default(),
+            },
+        }
     };
     let forbidden = Permissions { may_campaign: false, ..PERMITTED };
     group.call_raft(1, |raft, _| raft.set_permissions(forbidden));

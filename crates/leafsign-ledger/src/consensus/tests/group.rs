@@ -9,11 +9,12 @@ use std::time::Duration;
 use leafsign_protocol::{Ballot, Mark, ReplicaId, Slot, Term};
 
 use crate::consensus::{
-    Config, Entry, Log, Members, Message, Output, Permissions, Raft, is_majority,
+    Config, Entry, Log, Members, Message, Output, Permissions, Raft, Regions, is_majority,
 };
 use crate::reservations::{Head, HeadUpdate, StoredHead};
 
-pub const PERMITTED: Permissions = Permissions { can_write_head: true, may_campaign: true };
+pub const PERMITTED: Permissions =
+    Permissions { can_write_head: true, may_campaign: true, may_share_appends: true };
 
 pub struct Group {
     pub config: Config,
@@ -90,6 +91,14 @@ impl Group {
             Self { config, processes, heads, frames, committed, trusts_heads: true, synced };
         (0..group.processes.len()).for_each(|index| group.confirm_if_trusted(index));
         group
+    }
+
+    /// Returns a group that trusts no adopted head. `regions` has one character per slot.
+    pub fn with_regions(regions: &str) -> Self {
+        let mut group = Self::new(regions.len() as u8, true);
+        let regions = Regions::from_names(&Vec::from_iter(regions.chars().map(String::from)));
+        group.processes.iter_mut().for_each(|process| process.raft.add_regions(&regions));
+        Self { trusts_heads: false, ..group }
     }
 
     /// Returns three processes, of which 0 leads and all have committed its first entry.
@@ -264,7 +273,9 @@ impl Group {
 
     pub fn restart_process(&mut self, index: usize, disk: Disk) {
         let (head, now) = (self.heads[self.get_slot(index)], self.processes[index].now);
+        let regions = self.get_raft(index).get_regions().clone();
         self.processes[index] = Process::start(self.config, disk, head, now);
+        self.processes[index].raft.add_regions(&regions);
         self.confirm_if_trusted(index);
     }
 

@@ -8,7 +8,9 @@ impl Group {
     pub fn report_incarnation(&mut self, sender: usize, receiver: usize) {
         let raft = self.get_raft(sender);
         let (slot, nonce) = (raft.get_id().slot, raft.get_incarnation().nonce);
-        if let Some(min_index) = raft.find_min_incarnation_index() {
+        let min_index = raft.find_min_incarnation_index();
+        self.call_raft(receiver, |raft, _| raft.record_peer_incarnation(slot, nonce));
+        if let Some(min_index) = min_index {
             self.call_raft(receiver, |raft, now| raft.log_incarnation(now, slot, nonce, min_index));
         }
     }

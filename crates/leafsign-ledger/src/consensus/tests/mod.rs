@@ -9,12 +9,20 @@ mod incarnation;
 mod log;
 mod mark_limit;
 mod members;
+mod ties;
 
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 
 #[test]
 fn scripted_tests_catch_each_mutant() {
-    let cases: [(Mutant, fn()); 18] = [
+    let cases: [(Mutant, fn()); 22] = [
+        (Mutant::IgnoresRegions, ties::commits_nothing_with_both_voters_of_a_region_unconfirmed),
+        (
+            Mutant::BreaksTieWithOldMessages,
+            ties::commits_by_a_tie_only_after_the_incarnation_s_entry,
+        ),
+        (Mutant::BreaksTieWithOldMessages, ties::elects_by_a_tie_only_for_a_known_incarnation),
+        (Mutant::BreaksTieWithOldMessages, ties::elects_by_a_tie_only_with_answers_to_the_campaign),
         (Mutant::AcceptsStaleSync, commit::ignores_the_sync_of_a_replaced_entry),
         (
             Mutant::AcknowledgesBeforeHeadWrite,

@@ -10,12 +10,11 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use clap::builder::{PossibleValuesParser, TypedValueParser};
 use leafsign_client::{Client, Error};
 use leafsign_process::wait_for_termination;
-use leafsign_protocol::TokenHash;
 use leafsign_protocol::http::CreateKeyBody;
 use leafsign_protocol::operator::OperatorRequest;
+use leafsign_protocol::{MAX_REPLICA_COUNT, TokenHash};
 use tokio::time::sleep;
 
 use self::layout::Layout;
@@ -40,7 +39,7 @@ pub struct Args {
     data_dir: Option<PathBuf>,
     /// Number of ledger replicas [default: 3]
     #[arg(long, value_name = "COUNT")]
-    #[arg(value_parser = PossibleValuesParser::new(["3", "5"]).try_map(|text| text.parse::<u16>()))]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=MAX_REPLICA_COUNT as i64))]
     ledgers: Option<u16>,
     /// Number of signers [default: 3]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1000))]
@@ -48,7 +47,7 @@ pub struct Args {
     /// The ports after this one go to the signers, the ledgers, and their metrics [default: 7100]
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
-    /// The store that reveals a restore of the directory; give one or three [default: the previous
+    /// The store that reveals a restore of the directory; give 1 to 7 [default: the previous
     /// run's, or a directory under $XDG_STATE_HOME/leafsign]
     #[arg(long = "reservation-store", value_name = "URL")]
     reservation_stores: Vec<String>,

@@ -6,6 +6,7 @@ mod placement;
 mod sectors;
 mod signers;
 mod text;
+mod tolerance;
 mod warnings;
 
 use std::cmp::Reverse;
@@ -23,6 +24,7 @@ use serde::Serialize;
 
 use self::advice::assess_cluster;
 use self::signers::{SignerRow, merge_signers};
+use self::tolerance::{FaultTolerance, assess_tolerance};
 use self::warnings::list_warnings;
 use crate::GlobalOptions;
 use crate::operator::{Operator, OperatorOptions};
@@ -60,6 +62,8 @@ pub struct ClusterStatus {
     pub warnings: Vec<String>,
     /// The replicas that hold the whole history, as the most advanced one counts them.
     pub full_copy_count: Option<usize>,
+    /// The further faults that need no operator. `None` unless the ledger serves.
+    pub fault_tolerance: Option<FaultTolerance>,
     /// `None` until a replica holds a history.
     pub cluster_version: Option<u32>,
     /// That of the replicas' latest data.
@@ -177,6 +181,8 @@ impl ClusterStatus {
             advice,
             missing_nodes,
             warnings,
+            fault_tolerance: matches!(state, State::Ready | State::Degraded)
+                .then(|| assess_tolerance(replicas.iter().map(|row| row.slot), &statuses, &stores)),
             full_copy_count: statuses.first().and_then(|it| Some(it.full_copies.0.as_ref()?.len())),
             cluster_version: statuses
                 .iter()
@@ -285,6 +291,7 @@ pub(super) mod tests {
             unretired_stores: Default::default(),
             generation: Default::default(),
             membership: Default::default(),
+            regions: Default::default(),
         };
         edit(&mut status);
         ReplicaRow {

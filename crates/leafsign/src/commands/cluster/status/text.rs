@@ -66,6 +66,14 @@ impl fmt::Display for ClusterStatus {
         if let Some(count) = self.full_copy_count {
             write!(formatter, "\nfull copies of the history: {count} of {}", self.replicas.len())?;
         }
+        if let Some(tolerance) = &self.fault_tolerance {
+            let lists =
+                [("survives", &tolerance.survived), ("does not survive", &tolerance.not_survived)];
+            for (label, faults) in lists.into_iter().filter(|(_, faults)| !faults.is_empty()) {
+                let names = Vec::from_iter(faults.iter().map(|fault| fault.describe()));
+                write!(formatter, "\n{label}: {}", names.join("; "))?;
+            }
+        }
         if let Some(version) = self.cluster_version {
             write!(formatter, "\ncluster version: {version}")?;
         }

@@ -1,0 +1,52 @@
+# Six replicas, two per region
+
+**Problem.** With three replicas, a store that is down and a restart in another region seal the ledger, although every replica runs. So does a restart, a pause or a clock step while a region is down.
+The restarted replica is unconfirmed, H10 then needs another voter, and none is left. Five replicas in three regions have the same problem when a region with two is down.
+
+Two majorities of an even count share two voters. So six replicas can lose a region, and still count one voter that may have gone back.
+
+## The quorum rule
+
+`model/regions.rs` has one leader, one later candidate, and a region whose two stores go back at different times. A1 and A2 are that region's slots.
+
+| rule for four of six voters | result |
+|---|---|
+| Any majority, if no heads share a store | Forks when a region's disks and stores go back, which three replicas survive: A1 and A2 are the two shared voters. |
+| A majority with at most one unconfirmed voter per region | This was the plan, and it forks too. A2 acknowledges an entry, and A1 votes for a log without it. Both go back. Then A1 acknowledges and A2 votes. Each quorum has one unconfirmed voter, and one confirmed promise that is lost. It also cannot elect five restarted voters beside an emptied store. |
+| The same, and the vote must be newer than the candidate's last entry | Rejected on paper: it holds only if both stores go back at one instant. |
+| Without a region's unconfirmed voters, a majority remains, or exactly half and one of them is *current* | Kept. |
+
+A voter is current if every message of the quorum is newer than its incarnation. In the trace above, each quorum would then be newer than the other.
+
+- An acknowledged entry must be at or after the incarnation's own entry. The acknowledgement names the incarnation.
+- Every vote must answer the candidate's own vote. The candidate knew the incarnation before it voted, and its log has not grown since.
+
+Each of these four conditions has a mutant that loses a commit. The rule itself holds in 51 million states with six voters, two entries and two rollbacks.
+The model also shows that the memory revert of one replica with its store loses nothing, and that two such reverts, or one with an odd count, do.
+
+The rule costs time only in a tie: a vote that nobody asked for does not count, so the election needs a campaign.
+
+**Not modelled:** proxy writes in a tie, which count as unconfirmed and never as current, and more than two ballots. The simulator's seeds with `--all-layouts` have both.
+The random schedules of `consensus/tests/fuzz.rs` were tried with four and six voters, and dropped: in 3,000 seeds they did not even catch a replica that trusts every adopted head.
+
+The simulator found that S7 needed the regions too. After a region's rollback beside a lagging region, four of six heads lack a commit, and no single store explained that.
+It also found a tie that needed a proxy write which nothing planned, and that one or two replicas never moved their heads, since they have no spare vote. They now pause for the transfer.
+With fewer than three replicas, the schedule alters no memory: two cannot tell which is wrong, and a single one reused leaves.
+
+## Where a region is held
+
+| option | result |
+|---|---|
+| In the log, beside the stores | Rejected: a candidate counts votes before it has applied its log, and three stored formats would change. |
+| Each voter states its own | Rejected: a proxy write needs the region of an absent replica, and a replica that was started before `cluster apply` does not know its own. |
+| Each configuration lists all, and replicas pass their lists on | Kept. A slot is never used again, so its region is a fixed fact. |
+
+An unknown region allows no tie. Release 0.4.0 refuses unknown fields, so `cluster init` leaves the list out for the layouts that it runs.
+
+## One copy of an entry per region
+
+The leader's direct streams would carry each entry twice to each remote region. It now sends an append to one follower there, which passes it on before its own fsync.
+Heartbeats and acknowledgements stay direct, so the commit rule and the failure detection are unchanged.
+
+Merging equal appends after they were created was rejected on paper. Each stream has its own window, so under load their appends differ, exactly when the link is full. Instead the receiver's stream follows the forwarder's.
+The pair ends if either is silent, rejects an append, or lags the other by an election timeout. The receiver then keeps its own stream for ten timeouts.
