@@ -20,7 +20,8 @@ use crate::consensus::Entry;
 use crate::disk::{CopyProgress, read_checkpoint, return_copied_segments};
 use crate::migration::void::BindingScan;
 use crate::state::{
-    Batch, Decision, Effects, LedgerState, Lookup, MICROS_PER_SECOND, Records, SignBatch, Verdict,
+    AuditHasher, Batch, Decision, Effects, LedgerState, Lookup, MICROS_PER_SECOND, Records,
+    SignBatch, Verdict,
 };
 use crate::storage::{Archive, FileSystem, StorageError};
 use crate::{ReplicaConfig, ReplicaError};
@@ -342,6 +343,7 @@ impl Applier {
     pub(super) fn adopt_state(&mut self) -> Result<(), ReplicaError> {
         (self.rates, self.unsaved) = (KeyRates::new(&self.state), (0, self.archive_len));
         self.blocked_marks.clear();
+        self.state.audit_head.set_hasher(self.context.is_parallel.then(AuditHasher::start));
         self.check_state()
     }
 
