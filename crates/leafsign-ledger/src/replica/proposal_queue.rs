@@ -6,6 +6,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use leafsign_protocol::Slot;
+use leafsign_protocol::admin::AdminRequest;
+use leafsign_protocol::signer::SignerCommand;
 
 use super::messages::{Proposal, Request};
 use crate::state::Origin;
@@ -39,10 +41,17 @@ impl ProposalQueue {
     }
 
     /// Returns whether the oldest proposal changes no authorization, so that it can be decided while
-    /// earlier requests to sign are still being looked up.
+    /// earlier requests to sign are still being looked up. A login only adds a token, which no caller
+    /// has before the login's reply.
     pub fn is_next_signing(&self) -> bool {
         self.queue.front().is_some_and(|(_, Proposal { request, .. }, ..)| {
-            matches!(request, Request::Barrier) || request.get_sign_requests().is_some()
+            match request.get_signer_command() {
+                Some(SignerCommand::Admin { request, .. }) => {
+                    matches!(request, AdminRequest::LogIn(_))
+                }
+                Some(command) => matches!(command, SignerCommand::Sign { .. }),
+                None => matches!(request, Request::Barrier),
+            }
         })
     }
 
