@@ -78,6 +78,7 @@ fn create_team(cluster: &Cluster, name: &str, signer_index: usize) -> Result<Cli
     let mut config = ClientConfig::load(cluster.get_client_config_path())?;
     config.token = run_command(format!("token create {name}")).trim().into();
     config.endpoints = vec![cluster.get_signer(signer_index).get_endpoint()];
+    config.regions.clear();
     Ok(Client::new(config)?)
 }
 
