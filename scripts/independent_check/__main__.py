@@ -32,6 +32,7 @@ from key_losses import run_key_losses
 from leader_changes import LeaderChanges
 from link_faults import LinkFaults
 from liveness import LivenessFaults
+from members import run_member_changes
 from mutants import check_generation_mutants, check_mutants, check_overload_mutants, check_restore_mutants
 from overload import check_phases, describe_phases, run_overload
 from postgres import PostgresServer
@@ -48,9 +49,10 @@ FULL_SET = (
     "dev-a", "dev-b", "three-a", "three-b", "five-a", "five-b", "stores", "links", "restores", "stores-lost",
     "leaders", "liveness-3", "liveness-5", "moves-a", "moves-b", "key-losses", "wrong-answers", "take-over",
     "overload-3", "overload-5", "interface", "control", "moves-stalled", "moves-take-over", "changes",
+    "members", "members-faults",
 )  # fmt: skip
 SNAPSHOT_SET = ("criu", "qemu", *PARTIAL_REVERTS)
-UPGRADE_SET = ("upgrade", "upgrade-crash-1", "upgrade-crash-2")
+UPGRADE_SET = ("upgrade", "upgrade-crash-1", "upgrade-crash-2", "upgrade-members")
 SCENARIOS = (*FULL_SET, *SNAPSHOT_SET, *UPGRADE_SET, "first-release", "short")
 MUTANT_CHECKS = {
     "dev-a": check_mutants,
@@ -149,6 +151,9 @@ def run_scenario(name: str, cluster: Cluster, seed: int, binary: Path) -> None:
         return
     if name in SNAPSHOT_SET:
         run_snapshots(cluster, seed, name)
+        return
+    if "members" in name:
+        run_member_changes(cluster, seed, binary, name == "members-faults")
         return
     if name == "first-release":
         run_return_to_first_release(cluster, binary)

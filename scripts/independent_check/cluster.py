@@ -193,9 +193,9 @@ class Cluster:
     ) -> None:
         """By default with lower clock tolerances than the service's: they shorten pauses and a restore's margin."""
         self.max_pause_s, self.max_clock_error_s = tolerances_s
-        self.ledgers = [self._describe_node("ledger", index, None) for index in range(ledger_count)]
+        self.ledgers = [self.describe_node("ledger", index, None) for index in range(ledger_count)]
         first_port = self.base_port + ledger_count
-        self.signers = [self._describe_node("signer", index, first_port + index) for index in range(signer_count)]
+        self.signers = [self.describe_node("signer", index, first_port + index) for index in range(signer_count)]
         self.write_configs(*init_options)
         (self.root / "logs").mkdir()
         for node in self.nodes:
@@ -334,7 +334,7 @@ class Cluster:
         except TimeoutError as error:
             raise TimeoutError(f"{error}: {self.run_operator_command(None, 'cluster', 'status').stdout}") from None
 
-    def _describe_node(self, role: str, index: int, port: int | None) -> Node:
+    def describe_node(self, role: str, index: int, port: int | None) -> Node:
         name = f"{role}-{index}"
         command = [str(self.binary), role, "--config", str(self.root / name / "config.toml")]
         return Node(name, self.root / "data" / name, command, port)

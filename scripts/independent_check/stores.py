@@ -13,7 +13,7 @@ from enum import IntEnum
 # Requests of the check itself use this path, and bypass every fault and condition.
 CONTROL_PATH = "/control"
 # The access key IDs and database roles, by which a store distinguishes its clients.
-CLIENT_NAMES = ("operator", *(f"ledger-{slot}" for slot in range(5)))
+CLIENT_NAMES = ("operator", *(f"ledger-{slot}" for slot in range(8)))
 # Above the timeout of a store request.
 WRITE_DELAY_S = 3
 UNLIMITED = -1

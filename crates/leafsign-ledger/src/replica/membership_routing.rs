@@ -6,6 +6,7 @@ use leafsign_protocol::{MembershipStatus, ReplicaSet, Slot, SlotSet};
 
 use super::messages::StatusReport;
 use super::{Phase, Replica};
+use crate::ReplicaConfig;
 use crate::reservations::Record;
 
 impl Replica {
@@ -24,6 +25,13 @@ impl Replica {
         if slots != earlier_slots {
             let is_member = slots.contains(self.config.slot);
             tracing::info!(replicas = %slots, is_member, "the cluster's replicas have changed");
+            let config = self.create_cold_start_config(slots);
+            match &mut self.phase {
+                Phase::Recovering(cold_start) if !cold_start.has_attempt() => {
+                    cold_start.set_replicas(config)
+                }
+                _ => {}
+            }
         }
         self.peers.retain_slots(self.get_linked_slots());
         let leaving_slot = self.summary.replica_changes.leaving_slot;
@@ -40,8 +48,13 @@ impl Replica {
         }
     }
 
+    /// Returns the settings of a cold start whose replicas are `slots`.
+    pub(super) fn create_cold_start_config(&self, slots: SlotSet) -> ReplicaConfig {
+        self.config.with_slots(slots, self.find_latest_record().map_or(&[], |it| &it.head_urls))
+    }
+
     /// Returns the record with the latest replicas, in the log's stores or the configured ones.
-    pub(super) fn find_latest_record(&self) -> Option<&Record> {
+    fn find_latest_record(&self) -> Option<&Record> {
         let configured_records = match &self.phase {
             Phase::Recovering(cold_start) => cold_start.list_records(),
             _ => &[],

@@ -230,9 +230,8 @@ impl Replica {
             _ if recovery.starts_generation() => self.known_replicas.get_generation_slots(),
             _ => self.known_replicas.get_slots(),
         };
-        let head_urls = self.find_latest_record().map_or(&[][..], |record| &record.head_urls);
         let (config, replicas_epoch) =
-            (self.config.with_slots(slots, head_urls), self.get_replicas().epoch);
+            (self.create_cold_start_config(slots), self.get_replicas().epoch);
         let result = self.check_coordinator(is_bootstrap).and_then(|()| match &mut self.phase {
             Phase::Recovering(cold_start) => {
                 let objects = self.stores.get_objects();
@@ -535,9 +534,7 @@ impl Replica {
     fn set_group_lost(&mut self, is_lost: bool) {
         match &self.phase {
             Phase::Following if is_lost => {
-                let head_urls =
-                    self.find_latest_record().map_or(&[][..], |record| &record.head_urls);
-                let config = self.config.with_slots(self.known_replicas.get_slots(), head_urls);
+                let config = self.create_cold_start_config(self.known_replicas.get_slots());
                 let cold_start = ColdStart::new(self.now.monotonic, config);
                 self.enter_phase(Phase::Recovering(Box::new(cold_start)));
             }

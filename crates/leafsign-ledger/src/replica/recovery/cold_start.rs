@@ -34,7 +34,7 @@ use crate::{ReplicaConfig, ReplicaError};
 #[derive(Clone, Debug)]
 pub struct ColdStart {
     lost_since: Duration,
-    /// With the replicas of the latest attempt, or else those that were known when the group was lost.
+    /// See [`Self::set_replicas`].
     config: Arc<ReplicaConfig>,
     stores: ClaimedStores,
     stored_mark: Option<StoredMark>,
@@ -152,6 +152,18 @@ impl ColdStart {
         }
     }
 
+    /// Watches, and claims, the heads of the replicas in `config`. Call it only between two attempts.
+    pub fn set_replicas(&mut self, config: ReplicaConfig) {
+        // The higher marks of other heads would look like the writes of a running ledger.
+        if config.slots != self.config.slots {
+            self.stored_mark = None;
+        }
+        if config.get_store_layout() != self.config.get_store_layout() {
+            (self.stores, self.config) =
+                (ClaimedStores::new(&config.get_store_layout()), config.into());
+        }
+    }
+
     pub fn get_lost_since(&self) -> Duration {
         self.lost_since
     }
@@ -229,12 +241,11 @@ impl ColdStart {
             return Err(OperatorError::Unavailable("another cold start is in progress".into()));
         }
         let now = started_at.monotonic;
-        (self.stores, self.config) =
-            (ClaimedStores::new(&config.get_store_layout()), config.into());
-        self.stores.needs_previous_stores = recovery.needs_previous_stores();
         let (step, deadline) = (Step::Reading(objects.get_next_sequence()), now + STEP_TIMEOUT);
         let known_epoch =
             self.stored_mark.map(|_| self.stores_report.find_highest_epoch().unwrap_or_default());
+        self.set_replicas(config);
+        self.stores.needs_previous_stores = recovery.needs_previous_stores();
         self.attempt = Some(Attempt {
             recovery,
             caller,

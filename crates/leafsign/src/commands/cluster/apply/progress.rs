@@ -1,5 +1,6 @@
 //! Reads the cluster's replicas from its leader, and waits for their changes.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
@@ -30,9 +31,11 @@ impl Observation {
 
     pub fn get_state(&self) -> ClusterState {
         let record_urls = self.leader.stores.iter().map(|store| store.url.clone()).collect();
+        let is_full_copy =
+            |slot: &Slot| self.leader.full_copies.0.iter().flatten().any(|it| it == slot);
         ClusterState {
             layout: StoreLayout { record_urls, head_urls: self.membership.head_urls.clone() },
-            ready_slots: self.leader.voting_replicas.iter().copied().collect(),
+            ready_slots: self.leader.voting_replicas.iter().copied().filter(is_full_copy).collect(),
         }
     }
 
@@ -63,41 +66,43 @@ impl Observation {
 
     pub fn describe_catch_up(&self, slot: Slot) -> String {
         let Some(status) = self.find_status(slot) else { return format!("{slot} does not answer") };
-        match status.head.0.as_ref().and_then(|head| head.error.as_ref()) {
-            Some(error) => format!("{slot} cannot use its head: {error}"),
-            None => format!(
-                "{slot} is catching up, and has {} bytes of the archive",
-                status.archive_len
-            ),
+        match (status.head.0.as_ref().and_then(|head| head.error.as_ref()), status.catch_up.0) {
+            (_, Some(it)) => {
+                format!("{slot} has copied {} of {} bytes", it.copied_len, it.total_len)
+            }
+            (Some(error), None) => format!("{slot} cannot use its head:\n  {error}"),
+            (None, None) => format!("{slot} does not vote yet"),
         }
     }
 }
 
 /// Returns the first observation for which `describe_wait` returns `None`, and prints its descriptions
-/// meanwhile. Fails once one description has lasted for the operator's timeout.
+/// meanwhile. Fails after the operator's timeout without a new description. Only its first line counts,
+/// since a store's error differs with each attempt.
 pub async fn wait_for_cluster(
     operator: &Operator,
     describe_wait: impl Fn(&Observation) -> Option<String>,
 ) -> anyhow::Result<Observation> {
-    let (mut description, mut printed) = (String::new(), String::new());
+    let (mut states, mut printed_state) = (BTreeSet::new(), String::new());
     let (mut changed_at, mut printed_at) = (Instant::now(), Instant::now());
     loop {
-        let latest = match Observation::collect(operator).await {
+        let description = match Observation::collect(operator).await {
             Some(observation) => match describe_wait(&observation) {
-                Some(latest) => latest,
+                Some(description) => description,
                 None => return Ok(observation),
             },
             None => "no replica leads; see `leafsign cluster status`".to_owned(),
         };
-        if latest != description {
-            (description, changed_at) = (latest, Instant::now());
+        let state = description.lines().next().unwrap_or_default().to_owned();
+        if states.insert(state.clone()) {
+            changed_at = Instant::now();
         }
         if changed_at.elapsed() >= operator.timeout {
             bail!("after {:?}, {description}. Run the command again to continue", operator.timeout);
         }
-        if description != printed && printed_at.elapsed() >= PRINT_INTERVAL {
+        if state != printed_state && printed_at.elapsed() >= PRINT_INTERVAL {
             eprintln!("  waiting: {description}");
-            (printed, printed_at) = (description.clone(), Instant::now());
+            (printed_state, printed_at) = (state, Instant::now());
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
