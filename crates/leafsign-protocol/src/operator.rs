@@ -112,17 +112,38 @@ pub enum OperatorRequest {
     ChangeReplicas(crate::ReplicaChange),
 }
 
-impl OperatorRequest {
-    /// Returns whether a backup-only certificate may send this request.
-    pub fn is_for_backup(&self) -> bool {
-        matches!(
-            self,
-            Self::GetStatus
-                | Self::GetCheckpoint { .. }
-                | Self::ReadArchive { .. }
-                | Self::ReadChunk(_)
-                | Self::RecordBackup { .. }
-        )
+/// The requests that a certificate may send.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub enum OperatorRights {
+    #[default]
+    All,
+    Backup,
+    Unseal,
+}
+
+impl OperatorRights {
+    /// Returns why `request` is refused, if it is. `recover --nothing-lost` migrates data that
+    /// `needs_migration`, which can give up keys and replicas.
+    pub fn find_refusal(
+        self,
+        request: &OperatorRequest,
+        needs_migration: bool,
+    ) -> Option<&'static str> {
+        use OperatorRequest::*;
+        match (self, request) {
+            (Self::All, _) | (_, GetStatus) => None,
+            (
+                Self::Backup,
+                GetCheckpoint { .. } | ReadArchive { .. } | ReadChunk(_) | RecordBackup { .. },
+            ) => None,
+            (Self::Unseal, RecoverNothingLost { .. }) if !needs_migration => None,
+            (Self::Backup, _) => {
+                Some("the certificate of backup-operator can only back up; use the operator's")
+            }
+            (Self::Unseal, _) => Some(
+                "the certificate of unseal-operator can only unseal the ledger after a restart; use the operator's",
+            ),
+        }
     }
 }
 
@@ -131,8 +152,7 @@ impl OperatorRequest {
 pub struct OperatorCertificate {
     pub id: CertificateId,
     pub issue_time_ms: u64,
-    /// Whether it may only send the requests of [`OperatorRequest::is_for_backup`].
-    pub is_backup_only: bool,
+    pub rights: OperatorRights,
     /// The wire version that the same handshake has negotiated, if it is known.
     pub wire_version: Option<u32>,
 }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::{Duration, SystemTime};
 
 use leafsign_protocol::Slot;
-use leafsign_protocol::operator::{CertificateId, RevokedCertificates};
+use leafsign_protocol::operator::{CertificateId, OperatorRights, RevokedCertificates};
 use rustls::pki_types::CertificateDer;
 use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
 
@@ -22,6 +22,8 @@ pub enum Role {
     Operator,
     /// An operator that can only read the status and take backups.
     BackupOperator,
+    /// An operator that can only read the status and run `recover --nothing-lost`.
+    UnsealOperator,
 }
 
 /// The fields of a node's certificate that leafsign uses. Parsing verifies nothing.
@@ -41,6 +43,16 @@ pub struct CertificateInfo {
 }
 
 impl Role {
+    /// Returns `None` for a node.
+    pub fn find_operator_rights(self) -> Option<OperatorRights> {
+        match self {
+            Self::Replica(_) | Self::Signer => None,
+            Self::Operator => Some(OperatorRights::All),
+            Self::BackupOperator => Some(OperatorRights::Backup),
+            Self::UnsealOperator => Some(OperatorRights::Unseal),
+        }
+    }
+
     /// Returns the subject alternative name that grants this role.
     pub(crate) fn to_dns_name(self) -> String {
         format!("{self}.{ROLE_DOMAIN}")
@@ -51,6 +63,7 @@ impl Role {
             "signer" => Some(Self::Signer),
             "operator" => Some(Self::Operator),
             "backup-operator" => Some(Self::BackupOperator),
+            "unseal-operator" => Some(Self::UnsealOperator),
             label => Some(Self::Replica(Slot(label.strip_prefix("ledger-")?.parse().ok()?))),
         }
     }
@@ -63,6 +76,7 @@ impl fmt::Display for Role {
             Self::Signer => formatter.write_str("signer"),
             Self::Operator => formatter.write_str("operator"),
             Self::BackupOperator => formatter.write_str("backup-operator"),
+            Self::UnsealOperator => formatter.write_str("unseal-operator"),
         }
     }
 }

@@ -122,6 +122,6 @@ impl SendQueue {
 pub(crate) fn get_max_frame_len(sender: Role) -> usize {
     match sender {
         Role::Replica(_) | Role::Operator => MAX_REPLICA_FRAME_LEN,
-        Role::Signer | Role::BackupOperator => MAX_CLIENT_FRAME_LEN,
+        Role::Signer | Role::BackupOperator | Role::UnsealOperator => MAX_CLIENT_FRAME_LEN,
     }
 }

@@ -222,7 +222,9 @@ impl Shared {
         let address = match peer.role {
             Role::Replica(slot) => Address::Replica(slot),
             Role::Signer => Address::Signer(connection_id),
-            Role::Operator | Role::BackupOperator => Address::Operator(connection_id),
+            Role::Operator | Role::BackupOperator | Role::UnsealOperator => {
+                Address::Operator(connection_id)
+            }
         };
         let token = connection.export_pairing_token();
         if let Role::Replica(_) = peer.role {
@@ -264,7 +266,9 @@ fn check_connection_count(count: usize, role: Role) -> io::Result<()> {
     let max_count = match role {
         Role::Replica(_) => usize::MAX,
         Role::Signer => max_signer_count,
-        Role::Operator | Role::BackupOperator => max_signer_count + RESERVED_CONNECTION_COUNT,
+        Role::Operator | Role::BackupOperator | Role::UnsealOperator => {
+            max_signer_count + RESERVED_CONNECTION_COUNT
+        }
     };
     if count >= max_count {
         return Err(io::Error::other(format!(

@@ -101,7 +101,7 @@ impl Operator {
         config.tls.resolve_paths(config_path);
         let name_file = || config_path.display().to_string();
         let mut credentials = Credentials::load(&config.tls).with_context(name_file)?;
-        if credentials.get_role() != Role::BackupOperator {
+        if credentials.get_role().find_operator_rights().is_none() {
             credentials =
                 credentials.check_role(&config.tls, Role::Operator).with_context(name_file)?;
         }

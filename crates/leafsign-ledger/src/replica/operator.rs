@@ -39,10 +39,10 @@ impl Replica {
     ) {
         let (caller, is_peer) =
             (Caller { address, sequence: frame.sequence }, matches!(address, Address::Replica(_)));
-        if certificate.as_ref().is_some_and(|certificate| certificate.is_backup_only)
-            && !frame.request.is_for_backup()
+        if let Some(certificate) = &certificate
+            && let Some(cause) =
+                certificate.rights.find_refusal(&frame.request, self.needs_migration())
         {
-            let cause = "the certificate of backup-operator can only back up; use the operator's";
             return self.answer_caller(caller, Err(OperatorError::Refused(cause.into())), actions);
         }
         if certificate

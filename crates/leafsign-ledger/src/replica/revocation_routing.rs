@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_protocol::operator::{
-    CertificateId, OperatorCertificate, OperatorId, RevokedCertificates,
+    CertificateId, OperatorCertificate, OperatorId, OperatorRights, RevokedCertificates,
 };
 
 use super::messages::Request;
@@ -55,10 +55,9 @@ impl Replica {
     pub(super) fn is_revoked_by_peer(&self, certificate: &OperatorCertificate) -> bool {
         let operator =
             OperatorId { id: certificate.id.clone(), issue_time_ms: certificate.issue_time_ms };
-        let contains_certificate = |revoked: &RevokedCertificates| match certificate.is_backup_only
-        {
-            true => revoked.contains(&operator.id),
-            false => revoked.contains_operator(&operator),
+        let contains_certificate = |revoked: &RevokedCertificates| match certificate.rights {
+            OperatorRights::Backup | OperatorRights::Unseal => revoked.contains(&operator.id),
+            OperatorRights::All => revoked.contains_operator(&operator),
         };
         let peers = self.peers.list_answering(self.now.monotonic);
         let mut reported = peers.flat_map(|peer| peer.get_revocations());

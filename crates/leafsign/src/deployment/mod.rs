@@ -3,7 +3,7 @@
 //! ```text
 //! authority/            the CA's key, the key-encryption key, the record of certificates
 //! ledger-0/, signer-*/  all that one machine needs
-//! operator.toml, operator/, backup-operator.toml, backup-operator/
+//! operator.toml, operator/, and the same for backup-operator and unseal-operator
 //! client.toml, client-REGION.toml, ca.pem
 //! ```
 
@@ -35,8 +35,11 @@ pub const OPERATOR_FILE: &str = "operator.toml";
 pub const CLIENT_FILE: &str = "client.toml";
 pub const CA_FILE: &str = "ca.pem";
 /// The name of each has a directory and a configuration file.
-pub const OPERATORS: [(Role, &str); 2] =
-    [(Role::Operator, OPERATOR_NAME), (Role::BackupOperator, "backup-operator")];
+pub const OPERATORS: [(Role, &str); 3] = [
+    (Role::Operator, OPERATOR_NAME),
+    (Role::BackupOperator, "backup-operator"),
+    (Role::UnsealOperator, "unseal-operator"),
+];
 const CONFIG_FILE: &str = "config.toml";
 const HEADER: &str =
     "# Written by `leafsign cluster init`; a rerun overwrites changes to this file.\n";

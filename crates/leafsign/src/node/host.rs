@@ -9,10 +9,10 @@ use leafsign_ledger::{Driver, Host};
 use leafsign_process::SystemClock;
 use leafsign_protocol::operator::{
     OperatorCertificate, OperatorFrame, OperatorReply, OperatorReplyFrame, OperatorRequest,
-    RevokedCertificates,
+    OperatorRights, RevokedCertificates,
 };
 use leafsign_protocol::{Address, Priority, ReplicaSet, Slot, decode, encode};
-use leafsign_transport::{CertificateInfo, Credentials, Link, ReplicaLinks, Role, Server};
+use leafsign_transport::{CertificateInfo, Credentials, Link, ReplicaLinks, Server};
 
 use super::LedgerConfig;
 
@@ -35,7 +35,8 @@ impl SystemHost {
             let get_certificate = || OperatorCertificate {
                 id: peer.get_id(),
                 issue_time_ms: peer.issue_time_ms,
-                is_backup_only: peer.role != Role::Operator,
+                // A signer's frames are no operator's requests, so its rights are never read.
+                rights: peer.role.find_operator_rights().unwrap_or(OperatorRights::Backup),
                 wire_version: match from {
                     Address::Signer(_) => None,
                     _ => host.upgrade().and_then(|host| host.server.get_wire_version(from)),

@@ -3,6 +3,7 @@
 use leafsign_testkit::cluster::wait_until;
 use serde_json::Value;
 
+use crate::recovery_fixture::RecordedCluster;
 use crate::signing_fixture::Fixture;
 
 /// Returns the start of a command that presents the token which `arguments` create, and its ID.
@@ -105,6 +106,44 @@ fn the_backup_certificate_can_only_back_up() {
         fixture.assert_failure(&format!("{leafsign} {arguments}"), 1, "can only back up");
     }
     assert_eq!(fixture.run_json("token list admin")["tokens"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn the_unseal_certificate_can_only_unseal() {
+    let mut recorded = RecordedCluster::start();
+    let leafsign = "LEAFSIGN_OPERATOR_CONFIG=unseal-operator.toml leafsign";
+    for arguments in [
+        "cluster admin-token create",
+        "cluster backup --output-directory backup",
+        "cluster bootstrap",
+        "cluster declare-destroyed file:///former",
+        "cluster refill-stores",
+    ] {
+        recorded.assert_failure(&format!("{leafsign} {arguments}"), "can only unseal");
+    }
+    recorded.restart_all_nodes();
+    recorded.wait_until_sealed("every node has restarted");
+    for options in ["--dry-run", "--stores-intact --yes", "--stores-lost --generation 1 --yes"] {
+        recorded
+            .assert_failure(&format!("{leafsign} recover --restored {options}"), "can only unseal");
+    }
+    recorded
+        .run_shell(&format!("{leafsign} recover --nothing-lost; {leafsign} cluster status --wait"));
+    recorded.fixture.cluster.wait_until_ready();
+    recorded.assert_nothing_lost();
+
+    recorded.run_shell(
+        "cp -r unseal-operator revoked; leafsign cluster replace spec.toml --node unseal-operator",
+    );
+    recorded
+        .run_shell("sed 's|\"unseal-operator/|\"revoked/|' unseal-operator.toml > revoked.toml");
+    let config = recorded.fixture.cluster.directory().join("revoked.toml");
+    let status =
+        format!("leafsign cluster status --timeout 2 --operator-config {}", config.display());
+    wait_until("the certificate is revoked", || {
+        (!recorded.fixture.is_successful(&status)).then_some(())
+    });
+    recorded.run_shell(&format!("{leafsign} cluster status"));
 }
 
 #[test]

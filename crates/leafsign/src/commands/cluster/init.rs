@@ -34,7 +34,7 @@ pub struct ReplaceArgs {
     /// The spec, with the new machine in the position of the lost one
     #[arg(value_name = "SPEC.toml", value_parser = crate::input::create_path_parser())]
     spec: PathBuf,
-    /// The node to replace, such as ledger-1; also a signer's name, "operator" or "backup-operator"
+    /// The node to replace, such as ledger-1; also a signer's name, "operator", "backup-operator" or "unseal-operator"
     #[arg(long, value_name = "NAME")]
     node: String,
     #[command(flatten)]
