@@ -211,6 +211,29 @@ fn continues_each_kind_of_key_at_its_first_unused_top_leaf() {
 }
 
 #[test]
+fn accepts_one_of_two_concurrent_imports_although_the_leader_and_the_signer_restart() {
+    let site = Site::start();
+    let mut key = ImportedKey::from_pyhsslms(&site, "old", "2 sha256_m32_h5 sha256_n32_w4 40");
+    let nodes =
+        [site.cluster.get_ledger(site.cluster.wait_for_leader()), site.cluster.get_signer(0)];
+    let (names, fixture) = (["first", "second"], &site.fixture);
+    let errors = std::thread::scope(|scope| {
+        let commands = names.map(|name| key.format_import(name));
+        let imports = commands.map(|command| scope.spawn(move || fixture.find_error(&command)));
+        nodes.iter().for_each(|node| node.restart());
+        imports.map(|import| import.join().unwrap())
+    });
+    let (name, error) = match &errors {
+        [None, Some(error)] => (names[0], error),
+        [Some(error), None] => (names[1], error),
+        _ => panic!("expected exactly one import to succeed: {errors:?}"),
+    };
+    assert!(error.contains(&format!("once, and key \"{name}\"")), "{error}");
+    site.run_json(&format!("key unfreeze {name}"));
+    assert!(key.sign_messages(&site, name, 3).start >= 64);
+}
+
+#[test]
 fn restore_continues_past_both_signers_or_refuses_a_second_import() {
     let site = Site::start();
     let mut key = ImportedKey::from_pyhsslms(&site, "old", "2 sha256_m32_h5 sha256_n32_w1 40");

@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::Duration;
 
-use leafsign_testkit::cluster::{Cluster, Node, wait_until};
+use leafsign_testkit::cluster::{Cluster, ClusterBuilder, Node, get_previous_binary, wait_until};
 use tokio::time::timeout;
 
-use crate::recovery_fixture::{RecordedCluster, preload_faketime};
+use crate::generations::fixture::get_current_binary;
+use crate::recovery_fixture::{RecordedCluster, list_directory_stores, preload_faketime};
 use crate::signing_fixture::{Fixture, create_builder};
 
 /// A wall clock that several nodes share. Their monotonic clocks are unchanged.
@@ -123,6 +124,32 @@ fn queued_append_starts_no_uptime_after_a_clock_step() {
     clock.set_offset("+30s");
     cluster.list_nodes().for_each(|node| node.resume());
     assert_eq!(wait_for_final_state(cluster), "sealed");
+}
+
+#[test]
+#[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
+fn signer_of_the_previous_release_is_a_witness_only_without_a_clock_gap() {
+    let directory = tempfile::tempdir().unwrap();
+    let builder = ClusterBuilder::new(get_previous_binary())
+        .signer_count(1)
+        .ledger_toml("timing.max_pause_ms = 2000")
+        .reservation_stores(list_directory_stores(directory.path()));
+    let mut recorded = RecordedCluster::start_with(builder);
+    let epoch = recorded.get_epoch();
+    recorded.fixture.cluster.upgrade_replicas(get_current_binary());
+    let replicas = &recorded.fixture.cluster.ledgers;
+    replicas.iter().for_each(Node::kill);
+    replicas.iter().for_each(Node::start);
+    recorded.assert_resumed(epoch);
+
+    // Its heartbeats echo no nonce, so nothing tells a new one from one that waited in a socket.
+    let cluster = &recorded.fixture.cluster;
+    cluster.ledgers.iter().for_each(|node| node.pause());
+    sleep(Duration::from_secs(3));
+    cluster.ledgers.iter().for_each(|node| node.resume());
+    recorded.wait_until_sealed("paused for");
+    recorded.run_shell("leafsign recover --nothing-lost");
+    recorded.assert_resumed(epoch);
 }
 
 /// Waits until the ledger is sealed or has a leader, and returns its state.
