@@ -13,6 +13,7 @@
 //! - [`head_transfer`]: A head that moves between stores is in at most one, and never goes back.
 //! - [`records`]: Restores, refills and interrupted moves of the stores keep histories on different
 //!   leaves.
+//! - [`store_changes`]: The same for a planned protocol, which changes the stores by joint majorities.
 //! - [`generations`]: A recovery without the stores reuses no leaf, whatever the old cluster does.
 //! - [`migration`]: No old release answers an entry that the migrated log lacks.
 //! - [`liveness`]: After a crash of every process, an intact majority resumes without a restore.
@@ -41,6 +42,7 @@ pub mod records;
 pub mod regions;
 mod search;
 pub mod skip_cost;
+pub mod store_changes;
 pub mod witnesses;
 
 pub use self::protocol::{Model, Protocol};

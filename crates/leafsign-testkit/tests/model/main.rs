@@ -18,6 +18,7 @@ mod partial_copies;
 mod records;
 mod regions;
 mod skip_cost;
+mod store_changes;
 mod witnesses;
 
 use std::collections::BTreeMap;
