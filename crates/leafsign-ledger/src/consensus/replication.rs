@@ -158,10 +158,13 @@ impl Raft {
         replication.followers.values_mut().for_each(|follower| follower.heard_at += stall);
         // A leader that can send but not receive must resign, or nobody replaces it.
         let has_recent_contact = |id: ReplicaId| {
-            replication.followers.get(&id.slot).is_none_or(|follower| {
+            // A leader without a head needs a majority of followers with heads. No seal precedes its resignation.
+            let needs_heads = self.head.is_none();
+            replication.followers.get(&id.slot).map_or(!needs_heads, |follower| {
                 // A process has a provisional ID until it adopts its head.
-                (!follower.has_head || follower.id == Some(id))
-                    && now < follower.heard_at + timeout + self.config.heartbeat_interval
+                let is_voter =
+                    if follower.has_head { follower.id == Some(id) } else { !needs_heads };
+                is_voter && now < follower.heard_at + timeout + self.config.heartbeat_interval
             })
         };
         // A leader whose own ID was replaced is promoted again only as a follower.

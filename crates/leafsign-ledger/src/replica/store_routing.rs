@@ -48,7 +48,15 @@ impl Replica {
 
     /// Starts the operations on the stores that are due. Call it last in a poll.
     pub(super) fn advance_stores(&mut self, actions: &mut Vec<Action>) {
-        let update = self.raft.get_head_update().filter(|_| self.is_replicating());
+        // A generation's first entries can arrive before its placement is applied, while the head is
+        // still the one in the stores that it has left.
+        let is_placed = |generation| {
+            generation <= self.summary.header.epoch.get_generation()
+                || self.stores.is_head_in_generation(generation)
+        };
+        let update = (self.raft.get_head_update()).filter(|update| {
+            self.is_replicating() && is_placed(update.vote.term.epoch.get_generation())
+        });
         let new_id = create_id(self.config.slot, self.create_nonce());
         // H10 counts an unconfirmed head by the store in which it was adopted.
         let may_transfer = self.has_spare_vote() && self.raft.is_confirmed();

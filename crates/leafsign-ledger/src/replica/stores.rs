@@ -210,6 +210,16 @@ impl Stores {
         self.proxy.take_written_heads(&self.objects)
     }
 
+    /// Returns whether the head's own vote, or a record, shows that `generation` uses the head's store.
+    pub fn is_head_in_generation(&self, generation: u8) -> bool {
+        let lists_store = |record: &Arc<Record>| {
+            record.owner.get_generation() >= generation
+                && record.store_ids.contains(&self.head_store_id)
+        };
+        matches!(self.head.get_state(), HeadState::Owned(head) if head.vote.term.epoch.get_generation() >= generation)
+            || self.list_observed_records().any(lists_store)
+    }
+
     /// Returns whether the head is not in the store where the log wants it.
     pub fn is_head_moving(&self) -> bool {
         self.mover.is_moving()
@@ -453,15 +463,19 @@ impl Stores {
     }
 
     fn find_recorded_url(&self, slot: Slot) -> Option<&String> {
-        let sets = self.replaced_records.iter().flatten().chain([&self.records]);
-        let objects = sets.flat_map(|records| records.list_objects(&self.objects));
-        let records =
-            objects.filter_map(|(store_id, object)| match self.classify_record(store_id, object) {
-                RecordState::Valid(record) | RecordState::Moved(record) => Some(record),
-                _ => None,
-            });
+        let records = self.list_observed_records();
         let latest = records.max_by_key(|it| (it.owner, it.set_number, it.get_replicas_rank()));
         latest?.head_urls.get(usize::from(slot.0)).filter(|url| !url.is_empty())
+    }
+
+    /// Returns the valid and the retired records of the present and the replaced stores.
+    fn list_observed_records(&self) -> impl Iterator<Item = &Arc<Record>> {
+        let sets = self.replaced_records.iter().flatten().chain([&self.records]);
+        let objects = sets.flat_map(|records| records.list_objects(&self.objects));
+        objects.filter_map(|(store_id, object)| match self.classify_record(store_id, object) {
+            RecordState::Valid(record) | RecordState::Moved(record) => Some(record),
+            _ => None,
+        })
     }
 
     fn select_placement(&mut self, placement: Option<&Arc<StorePlacement>>) {

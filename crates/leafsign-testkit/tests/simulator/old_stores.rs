@@ -2,6 +2,8 @@
 //! the sector of their own generation. The checker fails every run in which two generations share a leaf.
 
 use leafsign_ledger::reservations::{Content, ObjectName};
+use leafsign_protocol::Slot;
+use leafsign_protocol::operator::OperatorRequest;
 use leafsign_testkit::simulator::{Build, Fault, MAIN_KEY, NodeId, Settings, World};
 
 use crate::interrupted_moves::stall_fill;
@@ -329,5 +331,45 @@ fn resumed_snapshot_reuses_no_leaf_with_a_released_head() {
         let reservation = world.read_object(4, ObjectName::Head(source_index as u8));
         assert!(matches!(reservation, Content::Redirect(_)), "{reservation:?}");
         resume_snapshot(world)
+    });
+}
+
+/// A follower that still runs with the old configuration gets the first entry before the new stores' URLs.
+#[test]
+fn generation_writes_no_head_in_the_old_stores() {
+    assert_passes(&create_settings(), |world| {
+        keep_signing(world, 1000)?;
+        let (slot, replicas) = (Slot(2), list_replicas(world));
+        kill(world, world.list_nodes(), 0);
+        world.run_for(3000)?;
+        world.configure_stores(2);
+        kill(world, replicas[..2].to_vec(), 0);
+        world.run_for(8000)?;
+        start_generation(world)?;
+        keep_signing(world, 2000)?;
+        assert!(world.run_until(10_000, World::are_all_replicas_ready)?);
+        let Content::Head(head) = world.read_object(2, ObjectName::Head(slot.0)) else {
+            panic!("store 2 has lost the head of {slot}")
+        };
+        assert_eq!(head.vote.term.epoch.get_generation(), 0);
+        Ok(())
+    });
+}
+
+/// The coordinator leads without a head, and only one other replica is left with one.
+#[test]
+fn seals_if_a_claimed_head_is_lost_before_the_first_commit_of_a_leader_without_one() {
+    assert_passes(&create_settings(), |world| {
+        isolate_stores(world, [0]);
+        world.inject_fault(Fault::EraseDisks(list_replicas(world)));
+        world.inject_fault(Fault::RestoreBackup { slots: vec![Slot(0)], backup: 0 });
+        world.run_for(8000)?;
+        let request = world.create_generation_request();
+        let (slot, plan) = world.prepare_restore(request)?.expect("two stores work");
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Store(0), NodeId::Store(2)]));
+        world.send_to_replica(slot, OperatorRequest::CommitRestore { epoch: plan.epoch });
+        world.end_faults();
+        world.run_for(15_000)?;
+        wait_for_seal(world).map(drop)
     });
 }
