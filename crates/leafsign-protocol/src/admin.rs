@@ -198,6 +198,7 @@ pub struct KeySpec {
     pub profile: Option<DeviceProfile>,
     pub held_leaves: Option<u64>,
     pub recovery_leaves: Option<u64>,
+    pub prebuilt_leaves: Option<u64>,
     /// Without it the ledger generates the seed.
     pub import: Option<Box<KeyImport>>,
 }
@@ -214,6 +215,12 @@ pub struct KeyUpdate {
     // Release 0.4.0 refuses an unknown field, even if it is null.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_rate: Option<u64>,
+    /// How many unspent leaves to keep built, such as for a campaign.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub prebuilt_leaves: Option<u64>,
+    /// Whether `prebuilt_leaves` follows the key's busiest recent day again.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub reset_prebuilt_leaves: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -281,6 +288,16 @@ pub struct KeyStatus {
     /// The part of `skipped` that precedes the first leaf of an imported key.
     #[serde(default)]
     pub skipped_by_import: u64,
+    /// How many unspent leaves idle signers keep built: an admin's setting, or else the count of the
+    /// busiest of the last 35 days, as far as the cluster's budget allows.
+    #[serde(default)]
+    pub prebuilt_leaves: u64,
+    /// Whether an admin has set `prebuilt_leaves`.
+    #[serde(default)]
+    pub prebuilt_leaves_fixed: bool,
+    /// Leaves spent in the busiest second of the last 35 days.
+    #[serde(default)]
+    pub peak_leaves_per_second: u64,
 }
 
 /// Keys in name order.

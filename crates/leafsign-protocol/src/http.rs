@@ -91,6 +91,9 @@ pub struct CreateKeyBody {
     /// trees. Permanent. By default an eighth of a key with at least 1,024 leaves, and otherwise 0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovery_leaves: Option<u64>,
+    /// How many unspent leaves to keep built. By default, as many as the key's busiest recent day used.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub prebuilt_leaves: Option<u64>,
 }
 
 impl CreateKeyBody {

@@ -73,6 +73,7 @@ impl ImportKeyBody {
             profile,
             held_leaves,
             recovery_leaves: None,
+            prebuilt_leaves: None,
             import: Some(Box::new(import)),
         })
     }

@@ -117,7 +117,7 @@ pub struct SignerHeartbeat {
     /// Whether the ledger has opened a session for it since its start and its last clock gap (S7).
     pub has_continuous_uptime: Appended<bool>,
     /// `None` from wire version 5.
-    pub details: Appended<Option<HeartbeatDetails>>,
+    pub details: Appended<Option<Box<HeartbeatDetails>>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -128,6 +128,8 @@ pub struct HeartbeatDetails {
     pub address: Option<SocketAddr>,
     /// The receiver's latest [`ReplyDetails::challenge`].
     pub echoed_challenge: Option<u64>,
+    /// Whether it signs so little that it may build trees which no request needs yet.
+    pub is_idle: bool,
 }
 
 /// A command for the log, with the sender's mark. A history that lacks the mark drops the command.

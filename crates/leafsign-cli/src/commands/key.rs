@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
-use indicatif::{HumanCount, ProgressBar};
+use indicatif::{HumanCount, HumanDuration, ProgressBar};
 use leafsign_client::Client;
 use leafsign_lms::{HashFamily, KeyParams};
 use leafsign_protocol::DeviceProfile;
@@ -45,7 +45,7 @@ pub enum Action {
     Freeze { name: String },
     /// Let a frozen key sign again
     Unfreeze { name: String },
-    /// Set a key's profile, its rate, or how many of its last leaves are held back
+    /// Set a key's profile, its rate, or how many of its leaves are held back or built in advance
     #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
     Update {
         name: String,
@@ -59,6 +59,10 @@ pub enum Action {
         /// Leaves per second; the burst becomes 10 seconds of that, and at least 1024
         #[arg(long, value_name = "N", group = "change")]
         max_rate: Option<u64>,
+        /// How many unspent leaves to keep built, such as for a campaign; `auto` follows the key's busiest
+        /// recent day
+        #[arg(long, value_name = "N", group = "change", value_parser = parse_prebuilt_leaves)]
+        prebuilt_leaves: Option<PrebuiltLeaves>,
     },
     /// Let a key sign with the leaves that it holds back for the rollover update
     Release {
@@ -94,6 +98,18 @@ pub struct CreateArgs {
     /// [default: capacity / 8 with at least 1024 leaves, else 0]
     #[arg(long, value_name = "N")]
     recovery_leaves: Option<u64>,
+    /// How many unspent leaves to keep built [default: as many as the key's busiest recent day used]
+    #[arg(long, value_name = "N")]
+    prebuilt_leaves: Option<u64>,
+}
+
+/// `None` is `auto`.
+#[derive(Clone, Copy)]
+pub struct PrebuiltLeaves(Option<u64>);
+
+fn parse_prebuilt_leaves(text: &str) -> Result<PrebuiltLeaves, &'static str> {
+    let leaf_count = (text != "auto").then(|| text.parse()).transpose();
+    leaf_count.map(PrebuiltLeaves).map_err(|_| "expected a count of leaves, or `auto`")
 }
 
 #[derive(clap::Args)]
@@ -126,8 +142,14 @@ pub async fn run(
             print_result(options, &client.get_key(&name).await?, format_status)
         }
         Action::Public(args) => write_public_key(client, args, options).await,
-        Action::Update { name, profile, held_leaves, max_rate } => {
-            let update = KeyUpdate { profile: profile.map(Into::into), held_leaves, max_rate };
+        Action::Update { name, profile, held_leaves, max_rate, prebuilt_leaves } => {
+            let update = KeyUpdate {
+                profile: profile.map(Into::into),
+                held_leaves,
+                max_rate,
+                prebuilt_leaves: prebuilt_leaves.and_then(|leaves| leaves.0),
+                reset_prebuilt_leaves: matches!(prebuilt_leaves, Some(PrebuiltLeaves(None))),
+            };
             print_result(options, &client.update_key(&name, &update).await?, format_status)
         }
         Action::Release { name, keep } => {
@@ -144,10 +166,27 @@ async fn create_key(
     args: CreateArgs,
     options: &GlobalOptions,
 ) -> anyhow::Result<ExitCode> {
-    let CreateArgs { name, params, hash, max_rate, profile, held_leaves, recovery_leaves } = args;
+    let CreateArgs {
+        name,
+        params,
+        hash,
+        max_rate,
+        profile,
+        held_leaves,
+        recovery_leaves,
+        prebuilt_leaves,
+    } = args;
     let (hash, profile) = (hash.map(|hash| hash.to_string()), profile.map(DeviceProfile::from));
-    let body =
-        CreateKeyBody { name, params, hash, max_rate, profile, held_leaves, recovery_leaves };
+    let body = CreateKeyBody {
+        name,
+        params,
+        hash,
+        max_rate,
+        profile,
+        held_leaves,
+        recovery_leaves,
+        prebuilt_leaves,
+    };
     body.parse_params().map_err(|refusal| UsageError(refusal.to_string()))?;
     let result = wait_for_build(client.create_key(&body)).await;
     print_result(options, &result?, |key| {
@@ -271,6 +310,7 @@ fn format_status(key: &KeyStatus) -> String {
             ),
         ),
         ("recent rate", format!("{} leaves per hour", HumanCount(key.recent_leaves_per_hour))),
+        ("built", format_built_leaves(key)),
         ("forecast", forecast),
         ("backup", backup.into()),
         (
@@ -284,6 +324,17 @@ fn format_status(key: &KeyStatus) -> String {
         ("created", format_time(key.created_at_ms)),
     ];
     format_table(rows.map(|(label, value)| [label.into(), value]))
+}
+
+fn format_built_leaves(key: &KeyStatus) -> String {
+    let mut text = format!("{} leaves", HumanCount(key.built_leaves));
+    if let Some(seconds) = key.built_leaves.checked_div(key.peak_leaves_per_second) {
+        let (duration, rate) =
+            (HumanDuration(Duration::from_secs(seconds)), key.peak_leaves_per_second);
+        text += &format!(", for {duration} at the peak of {} per second", HumanCount(rate));
+    }
+    let source = if key.prebuilt_leaves_fixed { "fixed" } else { "auto" };
+    format!("{text}; prebuilt_leaves {} ({source})", HumanCount(key.prebuilt_leaves))
 }
 
 /// Rounds the used part up, so the bar never overstates what remains.

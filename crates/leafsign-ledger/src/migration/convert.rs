@@ -126,6 +126,7 @@ fn convert_key(key: version_1::Key, clock: Clock) -> Key {
         is_reuse_suspected: false,
         // Version 1 did not keep this time. The latest possible one hides no use of the key.
         last_spent_at_ms: if key.leaves.spent > 0 { clock.wall_time_ms } else { 0 },
+        demand: Arc::default(),
         tree_wait_count: key.tree_wait_count,
         trees: trees.collect(),
         first_uncertified: key.first_uncertified,

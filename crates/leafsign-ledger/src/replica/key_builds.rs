@@ -198,6 +198,7 @@ mod tests {
             profile: None,
             held_leaves: None,
             recovery_leaves: None,
+            prebuilt_leaves: None,
             import: None,
         };
         builds.insert(now, waiter, 7, TokenHash::from_token("token"), spec);

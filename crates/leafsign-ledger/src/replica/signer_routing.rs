@@ -194,11 +194,11 @@ impl Replica {
         let new_jobs = match &mut self.phase {
             Phase::Leading(leader) => {
                 leader.record_session_contact(session_id);
-                leader.assign_tree_jobs(
-                    &self.config.key_encryption_key,
-                    &jobs,
-                    if is_ready { job_capacity } else { 0 },
-                )
+                let capacity = super::leader::BuilderCapacity {
+                    leaf_count: if is_ready { job_capacity } else { 0 },
+                    is_idle: details.as_ref().is_some_and(|details| details.is_idle),
+                };
+                leader.assign_tree_jobs(&self.config.key_encryption_key, &jobs, capacity)
             }
             _ => Ok(Vec::new()),
         };

@@ -379,6 +379,10 @@ impl LedgerState {
                 let now_us = self.header.clock.elapsed_us;
                 self.get_key_mut(key_index)?.leaves.pacing.set_rate(max_rate, burst, now_us)
             }
+            AdminEvent::SetPrebuiltLeaves { key_index, leaf_count } => {
+                let demand = &mut self.get_key_mut(key_index)?.demand;
+                Arc::make_mut(demand).fixed_prebuilt_leaves = leaf_count
+            }
             AdminEvent::CreateTeam { name, change } => {
                 ensure(self.teams.find_team(&name).is_err(), CheckFailure::DuplicateSubject)?;
                 self.check_grants(&change)?;

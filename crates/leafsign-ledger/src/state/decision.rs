@@ -331,6 +331,11 @@ pub enum AdminEvent {
         key: NewKey,
         first_leaf: u64,
     },
+    /// `None` follows the key's busiest recent day.
+    SetPrebuiltLeaves {
+        key_index: KeyIndex,
+        leaf_count: Option<u64>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -479,7 +484,7 @@ impl AdminEvent {
             | Self::SetLoginRule(_)
             | Self::DeleteLoginRule { .. } => 0,
             Self::RevokeCertificates(_) => 4,
-            Self::SetKeyRate { .. } | Self::ImportKey { .. } => 5,
+            Self::SetKeyRate { .. } | Self::ImportKey { .. } | Self::SetPrebuiltLeaves { .. } => 5,
         }
     }
 }

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::LedgerClock;
 use super::decision::{KeyPolicy, NewKey};
+use super::demand::{KeyDemand, Peaks};
 use super::leaves::Leaves;
 use super::ranges::RangeSet;
 use super::rate::TokenBucket;
@@ -36,6 +37,7 @@ pub struct Key {
     /// cleared.
     pub is_reuse_suspected: bool,
     pub last_spent_at_ms: u64,
+    pub demand: Arc<KeyDemand>,
     pub tree_wait_count: u64,
     /// The built trees that sign messages, by tree index, except those in [`super::TreeBlocks`].
     pub trees: RedBlackTreeMapSync<u32, Tree>,
@@ -113,6 +115,7 @@ impl Key {
             grant_quotas: BTreeMap::new(),
             is_reuse_suspected: false,
             last_spent_at_ms: 0,
+            demand: Arc::default(),
             tree_wait_count: 0,
             trees: RedBlackTreeMapSync::default(),
             first_uncertified: u64::from(params.lower().is_none()),
@@ -142,11 +145,43 @@ impl Key {
         self.first_uncertified * self.get_tree_len()
     }
 
-    /// Returns the end of the leaves whose tree is built.
+    /// Returns the end of the leaves whose tree is built. It visits each tree that is built in advance.
     pub fn get_built_end(&self) -> u64 {
-        let is_unbuilt = |index: &u64| !self.trees.contains_key(&(*index as u32));
-        (self.first_uncertified..).find(is_unbuilt).expect("the trees are finite")
-            * self.get_tree_len()
+        self.find_unbuilt_tree(0) * self.get_tree_len()
+    }
+
+    /// Returns whether the frontier has reached [`Self::get_built_end`], and visits no later tree.
+    pub fn is_frontier_unbuilt(&self) -> bool {
+        (self.first_uncertified..=self.leaves.frontier / self.get_tree_len())
+            .any(|index| !self.trees.contains_key(&(index as u32)))
+    }
+
+    /// Returns the first tree from `start` on that is neither built nor below `first_uncertified`.
+    pub fn find_unbuilt_tree(&self, start: u64) -> u64 {
+        let start = start.max(self.first_uncertified);
+        let trees = self.trees.range(start as u32..).zip(start..);
+        start
+            + trees.take_while(|((index, _), expected)| u64::from(**index) == *expected).count()
+                as u64
+    }
+
+    pub fn get_peaks(&self, wall_time_ms: u64) -> Peaks {
+        self.demand.get_peaks(wall_time_ms, self.leaves.spent)
+    }
+
+    /// Returns how many leaves beyond the frontier should be built, if the cluster's budget allows.
+    pub fn get_prebuilt_leaves(&self, wall_time_ms: u64) -> u64 {
+        self.demand.fixed_prebuilt_leaves.unwrap_or_else(|| match self.is_frozen {
+            true => 0,
+            false => self.get_peaks(wall_time_ms).leaves_per_day.min(self.leaves.get_remaining()),
+        })
+    }
+
+    /// Call it before a leaf is spent at `wall_time_ms`.
+    pub fn record_demand(&mut self, wall_time_ms: u64) {
+        if !self.demand.is_second_open(wall_time_ms) {
+            Arc::make_mut(&mut self.demand).open_second(wall_time_ms, self.leaves.spent);
+        }
     }
 
     /// Returns a tree that can sign.

@@ -305,6 +305,7 @@ impl From<KeyLayout> for Key {
             grant_quotas: layout.grant_quotas,
             is_reuse_suspected: layout.is_reuse_suspected,
             last_spent_at_ms: layout.last_spent_at_ms,
+            demand: Arc::default(),
             tree_wait_count: layout.tree_wait_count,
             trees: layout.trees.into_iter().map(|(index, tree)| (index, tree.into())).collect(),
             first_uncertified: layout.first_uncertified,

@@ -15,6 +15,7 @@ mod check;
 mod chunked_vec;
 mod contexts;
 mod decision;
+mod demand;
 mod effects;
 mod epoch;
 mod hashed_map;

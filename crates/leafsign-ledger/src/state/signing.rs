@@ -33,8 +33,13 @@ impl LedgerState {
     pub fn spend_leaf(&mut self, session: u64, item: &SignItem) -> Result<(), CheckFailure> {
         let Some(leaf) = item.verdict.get_new_leaf() else { return Ok(()) };
         ensure(self.teams.contains(item.team_id), CheckFailure::UnknownSubject)?;
-        let wall_time_ms = self.header.clock.wall_time_ms;
+        let (wall_time_ms, has_version_5) =
+            (self.header.clock.wall_time_ms, self.header.has_version_5());
         let key = self.get_key_mut(item.key_index)?;
+        // The checkpoints of version 4 have no such field.
+        if has_version_5 {
+            key.record_demand(wall_time_ms);
+        }
         key.leaves.spend_leaf(session, leaf)?;
         key.last_spent_at_ms = wall_time_ms;
         if let Verdict::Bind(_) = item.verdict {

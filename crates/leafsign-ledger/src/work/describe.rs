@@ -192,6 +192,9 @@ impl Snapshot {
             held_leaves: key.policy.held_leaves,
             recovery_leaves: leaves.recovery_leaves,
             skipped_by_import: leaves.skipped_by_import,
+            prebuilt_leaves: key.get_prebuilt_leaves(header.clock.wall_time_ms),
+            prebuilt_leaves_fixed: key.demand.fixed_prebuilt_leaves.is_some(),
+            peak_leaves_per_second: key.get_peaks(header.clock.wall_time_ms).leaves_per_second,
         }
     }
 

@@ -127,14 +127,16 @@ macro_rules! define_layout {
     };
 }
 
-define_layout!(KeySpec { name: String, params, max_rate, profile, held_leaves } added { recovery_leaves, import });
-define_layout!(KeyUpdate { profile: Option<DeviceProfile>, held_leaves } added { max_rate });
+define_layout!(KeySpec { name: String, params, max_rate, profile, held_leaves } added { recovery_leaves, import, prebuilt_leaves });
+define_layout!(KeyUpdate { profile: Option<DeviceProfile>, held_leaves } added { max_rate, prebuilt_leaves, reset_prebuilt_leaves });
 define_layout!(KeyStatus {
     name: String, params, hash, state, max_rate, burst, capacity, spent, skipped, leased, remaining,
     skipped_by_restore, skipped_by_faulty_tree, reserved, reuse_suspected, public_key, ready,
     built_leaves, tree_waits, recent_leaves_per_hour, exhaustion_forecast_ms, backed_up,
     hour_old_restore_cost, created_at_ms, profile, held_leaves
-} added { recovery_leaves, skipped_by_import });
+} added {
+    recovery_leaves, skipped_by_import, prebuilt_leaves, prebuilt_leaves_fixed, peak_leaves_per_second
+});
 
 #[cfg(test)]
 mod tests {
@@ -146,7 +148,7 @@ mod tests {
     #[test]
     fn encodes_an_update_in_the_old_layout_unless_it_has_an_added_field() {
         for profile in [None, Some(DeviceProfile::Caliptra)] {
-            let old = KeyUpdate { profile, held_leaves: Some(5), max_rate: None };
+            let old = KeyUpdate { profile, held_leaves: Some(5), ..KeyUpdate::default() };
             assert_eq!(encode(&old), encode(&(profile, Some(5u64))));
             let new = KeyUpdate { max_rate: Some(7), ..old.clone() };
             assert!(decode::<(Option<DeviceProfile>, Option<u64>)>(&encode(&new)).is_err());

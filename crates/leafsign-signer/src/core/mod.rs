@@ -519,12 +519,13 @@ impl Core {
         };
         for slot in self.replicas.list_slots() {
             let mut heartbeat = heartbeat.clone();
-            heartbeat.details.0 = Some(HeartbeatDetails {
+            heartbeat.details.0 = Some(Box::new(HeartbeatDetails {
                 tagged_mark: self.evidence.saved.tagged_mark,
                 // The driver knows it.
                 address: None,
+                is_idle: self.tree_jobs.is_idle(),
                 echoed_challenge: self.replicas.find_challenge(slot),
-            });
+            }));
             context.send(slot, SignerMessage::Heartbeat(heartbeat));
         }
     }

@@ -227,6 +227,7 @@ impl Core {
     ) {
         let signed_count = receipts.iter().filter(|receipt| !receipt.is_abandoned).count();
         self.signing.record_work(context.time.monotonic, signed_count);
+        self.tree_jobs.record_signatures(signed_count);
         for SignReceipt { call, subtree_id, leaf_index, permit, error, .. } in receipts {
             if let Some(permit) = permit {
                 // On a slow host, signatures are late long before the smallest window is full.

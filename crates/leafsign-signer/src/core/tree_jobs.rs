@@ -18,6 +18,8 @@ const MIN_QUEUE_LEN_PER_THREAD: u32 = 2048;
 /// The leader waits for a job that it has issued, so a backlog or an urgent job defers it for only
 /// this many heartbeats.
 const MAX_DEFERRAL_COUNT: u32 = 20;
+/// A signer is idle below this many signatures per second and thread: a tenth of a core at W8.
+const MAX_IDLE_RATE_PER_THREAD: usize = 500;
 
 #[derive(Clone)]
 pub(super) struct TreeJobs {
@@ -28,6 +30,8 @@ pub(super) struct TreeJobs {
     outstanding_count: usize,
     /// Leaves built in about the last second.
     recent_leaf_count: u32,
+    /// Likewise.
+    recent_signature_count: usize,
     /// Whether requests have waited for the cores since the last heartbeat.
     is_busy: bool,
     pub built_leaf_count: u64,
@@ -55,6 +59,7 @@ impl TreeJobs {
             thread_count,
             outstanding_count: 0,
             recent_leaf_count: 0,
+            recent_signature_count: 0,
             is_busy: false,
             built_leaf_count: 0,
         }
@@ -68,6 +73,14 @@ impl TreeJobs {
     /// supplies, so without building, a backlog drains at up to twice the rate.
     pub fn record_backlog(&mut self) {
         self.is_busy = true;
+    }
+
+    pub fn record_signatures(&mut self, count: usize) {
+        self.recent_signature_count += count;
+    }
+
+    pub fn is_idle(&self) -> bool {
+        !self.is_busy && self.recent_signature_count < MAX_IDLE_RATE_PER_THREAD * self.thread_count
     }
 
     /// Returns the further leaves that would make the queue about one second long.
@@ -159,6 +172,7 @@ impl TreeJobs {
                 .for_each(|job| job.deferral_count = job.deferral_count.saturating_sub(1));
         }
         self.recent_leaf_count -= self.recent_leaf_count.div_ceil(10);
+        self.recent_signature_count -= self.recent_signature_count.div_ceil(10);
     }
 }
 

@@ -66,9 +66,25 @@ async fn create_key(
     let body: CreateKeyBody = receive_json(&mut caller, body).await?;
     check_name("key", &body.name)?;
     let params = body.parse_params()?;
-    let CreateKeyBody { name, max_rate, profile, held_leaves, recovery_leaves, .. } = body;
-    let spec =
-        KeySpec { name, params, max_rate, profile, held_leaves, recovery_leaves, import: None };
+    let CreateKeyBody {
+        name,
+        max_rate,
+        profile,
+        held_leaves,
+        recovery_leaves,
+        prebuilt_leaves,
+        ..
+    } = body;
+    let spec = KeySpec {
+        name,
+        params,
+        max_rate,
+        profile,
+        held_leaves,
+        recovery_leaves,
+        prebuilt_leaves,
+        import: None,
+    };
     let mut key = *call_ledger!(caller, AdminRequest::CreateKey(spec), Key);
 
     let mut poll_interval = MIN_POLL_INTERVAL;

@@ -145,6 +145,7 @@ fn signers_with_different_homes_send_a_long_key_build_to_one_replica() {
             profile: None,
             held_leaves: None,
             recovery_leaves: None,
+            prebuilt_leaves: None,
             import: None,
         };
         harness.handle_input(Input::Admin {

@@ -50,6 +50,7 @@ pub fn create_key_request(name: &str, params: &str, max_rate: u64) -> AdminReque
         profile: None,
         held_leaves: None,
         recovery_leaves: None,
+        prebuilt_leaves: None,
         import: None,
     })
 }

@@ -57,6 +57,7 @@ pub async fn create_workload(
             profile: None,
             held_leaves: None,
             recovery_leaves: None,
+            prebuilt_leaves: None,
             import: None,
         })
     });

@@ -20,7 +20,7 @@ type KeyGauges = Family<[(&'static str, String); 1], Gauge<u64, AtomicU64>>;
 /// A metric's name, its help text, and how to read it.
 type KeyMetric = (&'static str, &'static str, fn(&KeyStatus) -> Option<u64>);
 
-const KEY_METRICS: [KeyMetric; 14] = [
+const KEY_METRICS: [KeyMetric; 16] = [
     ("capacity_leaves", "Leaves of the key", |key| Some(key.capacity)),
     ("spent_leaves", "Leaves bound to a message", |key| Some(key.spent)),
     ("skipped_leaves", "Leaves that will never be used", |key| Some(key.skipped)),
@@ -31,6 +31,10 @@ const KEY_METRICS: [KeyMetric; 14] = [
     ("remaining_leaves", "Leaves not spent, skipped or leased", |key| Some(key.remaining)),
     ("reserved_leaves", "Unspent leaves that a restore would skip", |key| Some(key.reserved)),
     ("built_leaves", "Unspent leaves in built trees", |key| Some(key.built_leaves)),
+    ("prebuilt_leaves", "Unspent leaves to keep built", |key| Some(key.prebuilt_leaves)),
+    ("peak_rate", "Leaves of the busiest second in 35 days", |key| {
+        Some(key.peak_leaves_per_second)
+    }),
     ("tree_waits", "Requests that have waited for a tree", |key| Some(key.tree_waits)),
     ("max_rate", "Most leaves per second", |key| Some(key.max_rate)),
     ("ready", "1 if no request would wait for a tree", |key| Some(key.ready.into())),

@@ -38,6 +38,7 @@ mod operations_dev;
 mod operations_files;
 mod output_streams;
 mod postgres;
+mod prebuilt_trees;
 mod python_package;
 mod recovery;
 mod recovery_evidence;

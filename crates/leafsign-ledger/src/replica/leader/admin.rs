@@ -10,6 +10,7 @@ use leafsign_protocol::{DeviceProfile, Refusal, Sectors, TeamId, TokenHash};
 use super::entry::{EntryBuilder, Event};
 use super::logins::{create_login_rule, decide_login, delete_login_rule};
 use super::operations::{find_outcome, record_outcome};
+use super::prebuilding::check_prebuilt_leaves;
 use super::refusals::RecentRefusals;
 use super::repeated_seeds::check_key_is_new;
 use super::rule_index::RuleIndex;
@@ -51,7 +52,12 @@ pub fn check_key_request(
                 "the ledger has reached its limit of {MAX_KEY_COUNT} keys"
             )))
         }
-        Err(_) => find_import_start(state, spec).map(|_| true),
+        Err(_) => {
+            if spec.prebuilt_leaves.is_some() {
+                check_prebuilt_leaves(state, None, spec.params, spec.prebuilt_leaves)?;
+            }
+            find_import_start(state, spec).map(|_| true)
+        }
     }
 }
 
@@ -179,6 +185,10 @@ pub(super) fn decide_key_creation(
         if let Some(sectors) = sectors {
             entry.decide(Decision::SetSectors(vec![(key_index, SectorState::Accepted(sectors))]));
         }
+        if spec.prebuilt_leaves.is_some() {
+            let event = create_prebuilding_event(key_index, &spec.name, spec.prebuilt_leaves);
+            entry.decide_change(*operation_id, Some(token_hash), event);
+        }
     }
     Answer::Admin { operation_id: *operation_id, result: result.map(drop), is_protective: false }
 }
@@ -241,8 +251,20 @@ fn create_key_update(
 ) -> Result<Vec<Event>, Refusal> {
     state.authenticate_admin(token_hash)?;
     let (key_index, mut events) = (state.find_key(name)?, Vec::new());
-    if update.profile.is_some() || update.held_leaves.is_some() || update.max_rate.is_none() {
+    if update.profile.is_some() || update.held_leaves.is_some() || update == KeyUpdate::default() {
         events.push(create_policy_update(state, key_index, name, &update)?);
+    }
+    match (update.prebuilt_leaves, update.reset_prebuilt_leaves) {
+        (None, false) => {}
+        (Some(_), true) => {
+            let cause = "prebuilt_leaves and reset_prebuilt_leaves exclude each other";
+            return Err(Refusal::InvalidRequest(cause.into()));
+        }
+        (leaf_count, _) => {
+            let params = state.get_key(key_index).identity.params;
+            check_prebuilt_leaves(state, Some(key_index), params, leaf_count)?;
+            events.push(create_prebuilding_event(key_index, name, leaf_count));
+        }
     }
     if let Some(max_rate) = update.max_rate {
         check_rate("max_rate", update.max_rate)?;
@@ -255,6 +277,12 @@ fn create_key_update(
         events.push((event, format!("update key {name} (max_rate {max_rate})")));
     }
     Ok(events)
+}
+
+fn create_prebuilding_event(key_index: KeyIndex, name: &str, leaf_count: Option<u64>) -> Event {
+    let value = leaf_count.map_or("auto".into(), |count| count.to_string());
+    let description = format!("update key {name} (prebuilt_leaves {value})");
+    (AdminEvent::SetPrebuiltLeaves { key_index, leaf_count }, description)
 }
 
 fn compute_burst(max_rate: u64) -> u64 {

@@ -22,6 +22,7 @@ mod move_destination;
 mod operations;
 #[cfg(test)]
 mod operations_tests;
+mod prebuilding;
 mod refusals;
 mod repeated_seeds;
 mod replica_commands;
@@ -65,6 +66,7 @@ use self::sealing::Sealing;
 use self::sessions::SessionMonitor;
 use self::store_commands::StoreCommands;
 pub use self::store_commands::{REMOVED_STORES_LOST, UNFINISHED_UPGRADE};
+pub use self::trees::BuilderCapacity;
 use self::trees::TreeWork;
 use self::uploads::Uploads;
 use super::io::{Action, Now};

@@ -24,6 +24,8 @@ use crate::{KeyEncryptionKey, ReplicaError};
 pub struct ClusterView {
     /// Whether the disks have no room for new bindings.
     pub is_ledger_full: bool,
+    /// Whether they have room for trees that no request needs yet.
+    pub has_spare_disk_space: bool,
     /// The highest of any replica.
     pub last_refused_index: Option<u64>,
     /// The highest cluster version that every slot supports, if all answer.
@@ -46,6 +48,7 @@ impl Leader {
         tokens::revoke_tokens_with_shared_ids(entry);
         self.revocations.run_step(entry, context.revoked_certificates);
         self.trees.plan_tree_jobs(entry.get_now().monotonic, entry.get_state(), summary);
+        self.trees.plan_prebuilding(entry.get_state(), summary, cluster.has_spare_disk_space);
         self.sessions.expire_sessions(entry, config.timing.get_session_timeout());
         if !entry.is_full() {
             self.key_sweep.check_next_keys(
@@ -102,7 +105,7 @@ impl Leader {
         &mut self,
         key_encryption_key: &KeyEncryptionKey,
         held_jobs: &[TreeJobId],
-        capacity: u32,
+        capacity: trees::BuilderCapacity,
     ) -> Result<Vec<TreeJob>, ReplicaError> {
         let (now, state) = (self.entry.get_now().monotonic, self.entry.get_state());
         self.trees.assign_tree_jobs(now, state, key_encryption_key, held_jobs, capacity)

@@ -240,7 +240,7 @@ impl Leader {
             false if is_paced => Verdict::Refuse(Box::new(Refusal::KeyRateExceeded {
                 max_rate: key.leaves.pacing.rate,
             })),
-            _ => Verdict::Defer { awaits_tree: key.leaves.frontier >= key.get_built_end() },
+            _ => Verdict::Defer { awaits_tree: key.is_frontier_unbuilt() },
         }
     }
 }

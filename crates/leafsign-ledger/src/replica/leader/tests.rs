@@ -464,7 +464,8 @@ fn sends_a_held_job_again_once_it_is_urgent() {
     let urgencies = [0, 1024, 1024].map(|frontier| {
         std::sync::Arc::make_mut(&mut state.keys[0]).leaves.frontier = frontier;
         trees.plan_tree_jobs(Duration::ZERO, &state, &summary);
-        let capacity = if job_ids.is_empty() { 1024 } else { 0 };
+        let leaf_count = if job_ids.is_empty() { 1024 } else { 0 };
+        let capacity = super::BuilderCapacity { leaf_count, is_idle: false };
         let jobs =
             trees.assign_tree_jobs(Duration::ZERO, &state, &cipher, &job_ids, capacity).unwrap();
         job_ids.extend(jobs.iter().map(|job| job.job_id));

@@ -12,6 +12,7 @@ use leafsign_protocol::signer::{BUSY_JOB_CAPACITY, TreeJob, TreeJobId};
 use leafsign_protocol::{TreeId, encode};
 
 use super::entry::EntryBuilder;
+use super::prebuilding::Prebuilding;
 use super::uploads::Uploads;
 use crate::state::{Decision, Key, KeyIndex, LedgerState, SliceLayout, TreeUpload};
 use crate::work::AppliedSummary;
@@ -29,6 +30,8 @@ const JOB_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Each loss of a slice doubles the signers that build it next, up to this many. A tree is useless
 /// without its last slice, and only a few losses in a row fit into the time before it is needed.
 const MAX_BUILDER_COUNT: u32 = 8;
+/// A plan lists the trees of this many keys that are not in use.
+const MAX_UNUSED_KEY_COUNT: usize = 256;
 const MAX_JOBS_PER_HEARTBEAT: usize = 256;
 /// Bytes of results that may be outstanding. Trees of idle keys must not delay the others.
 const MAX_CLAIMED_BYTES: usize = 2 << 20;
@@ -43,13 +46,25 @@ pub(super) struct TreeWork {
     claimed_bytes: usize,
     /// In the order in which they are needed.
     queue: Vec<UnbuiltTree>,
+    /// The trees that only an idle signer builds, after those.
+    prebuilt_queue: Vec<UnbuiltTree>,
+    prebuilding: Prebuilding,
     /// Those of `queue`, by key and tree.
     urgent_slice_counts: BTreeMap<(KeyIndex, u32), u32>,
     /// The keys that were used since the last plan, or that had an unbuilt tree then. No other key
     /// needs one, so idle keys cost nothing.
     active_keys: BTreeSet<KeyIndex>,
+    /// The keys with an unbuilt tree, but no traffic and no urgent slice. They are planned in turn.
+    unused_keys: BTreeSet<KeyIndex>,
     /// The keys from this index on have not been planned yet.
     planned_key_count: usize,
+}
+
+/// What a signer's heartbeat offers.
+#[derive(Clone, Copy, Debug)]
+pub struct BuilderCapacity {
+    pub leaf_count: u32,
+    pub is_idle: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -95,17 +110,17 @@ impl TreeWork {
     }
 
     /// Renews the claims on `held_jobs`, and returns those that have become urgent, and new jobs
-    /// for about `capacity` leaves.
+    /// for about the leaves of `builder`.
     pub fn assign_tree_jobs(
         &mut self,
         now: Duration,
         state: &LedgerState,
         key_encryption_key: &KeyEncryptionKey,
         held_jobs: &[TreeJobId],
-        mut capacity: u32,
+        builder: BuilderCapacity,
     ) -> Result<Vec<TreeJob>, ReplicaError> {
         let Self { claims, lost_slices, claimed_bytes, queue, urgent_slice_counts, .. } = self;
-        let mut jobs = Vec::new();
+        let (mut jobs, mut capacity) = (Vec::new(), builder.leaf_count);
         for job_id in held_jobs {
             let Some(claim) = claims.get_mut(job_id) else { continue };
             claim.renewed_at = now;
@@ -121,7 +136,13 @@ impl TreeWork {
             }
         }
         let is_busy = capacity == BUSY_JOB_CAPACITY;
-        for &UnbuiltTree { seconds, key_index, tree_index, urgent_slice_count } in queue.iter() {
+        let can_prebuild = builder.is_idle && held_jobs.is_empty();
+        let trees = queue.iter().chain(self.prebuilt_queue.iter().filter(|_| can_prebuild));
+        for (index, &UnbuiltTree { seconds, key_index, tree_index, urgent_slice_count }) in
+            trees.enumerate()
+        {
+            // The other half stays free for a key that turns hot.
+            let kept_capacity = if index < queue.len() { 0 } else { builder.leaf_count / 2 };
             let key = state.get_key(key_index);
             let (layout, is_near) =
                 (key.get_layout(), seconds <= BUILD_AHEAD_SECONDS + LEAD_SECONDS);
@@ -131,7 +152,7 @@ impl TreeWork {
                 (TreeId { key_id: key.identity.id, tree_index }, layout.get_subtrees_per_slice());
             let slice_count = if is_busy { urgent_slice_count } else { layout.get_slice_count() };
             for slice_index in 0..slice_count {
-                if capacity == 0
+                if capacity <= kept_capacity
                     || jobs.len() >= MAX_JOBS_PER_HEARTBEAT
                     || *claimed_bytes >= max_claimed_bytes
                 {
@@ -188,23 +209,56 @@ impl TreeWork {
         }
     }
 
+    pub fn plan_prebuilding(
+        &mut self,
+        state: &LedgerState,
+        summary: &AppliedSummary,
+        is_enabled: bool,
+    ) {
+        self.prebuilt_queue.clear();
+        if is_enabled {
+            // A job carries a seed, which only an applied key gives (D3).
+            let trees = self.prebuilding.list_trees(state, summary.key_count).into_iter();
+            self.prebuilt_queue.extend(trees.map(|(key_index, tree_index)| UnbuiltTree {
+                seconds: u64::MAX,
+                key_index,
+                tree_index,
+                urgent_slice_count: 0,
+            }));
+        }
+    }
+
     /// Updates the queue from the keys' demand, and ends the logged and the silent claims.
     pub fn plan_tree_jobs(&mut self, now: Duration, state: &LedgerState, summary: &AppliedSummary) {
         let Self {
-            claims, lost_slices, claimed_bytes, queue, active_keys, planned_key_count, ..
+            claims,
+            lost_slices,
+            claimed_bytes,
+            queue,
+            active_keys,
+            unused_keys,
+            planned_key_count,
+            ..
         } = self;
         let first_new_index = std::mem::replace(planned_key_count, summary.key_count);
         active_keys
             .extend((first_new_index..summary.key_count).map(|index| KeyIndex(index as u32)));
+        active_keys.extend((0..MAX_UNUSED_KEY_COUNT).map_while(|_| unused_keys.pop_first()));
         queue.clear();
         active_keys.retain(|&key_index| {
-            let (key, earlier_len) = (state.get_key(key_index), queue.len());
             // A job carries a seed, which only an applied key gives (D3).
-            if (key_index.0 as usize) < summary.key_count {
-                let rate = summary.rates.get_peak_rate(key_index, key);
-                queue.extend(list_unbuilt_trees(key_index, key, rate));
+            if key_index.0 as usize >= summary.key_count {
+                return false;
             }
-            queue.len() > earlier_len
+            let (key, earlier_len) = (state.get_key(key_index), queue.len());
+            let rate = summary.rates.get_peak_rate(key_index, key);
+            queue.extend(list_unbuilt_trees(key_index, key, rate));
+            let Some(first_tree) = queue.get(earlier_len) else { return false };
+            let is_unused = rate == 0 && first_tree.urgent_slice_count == 0;
+            if is_unused {
+                unused_keys.insert(key_index);
+            }
+            !is_unused
         });
         queue.sort_unstable();
         self.urgent_slice_counts = (queue.iter().filter(|tree| tree.urgent_slice_count > 0))

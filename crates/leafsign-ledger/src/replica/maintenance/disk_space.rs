@@ -11,6 +11,8 @@ use crate::consensus::is_majority;
 /// The least time between two entries of a full ledger. The archive keeps 8 bytes of each, so this
 /// bounds its growth under refused requests to 7 MB a day.
 pub const FULL_BATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// Space is spare above this many times `min_free_bytes`.
+const SPARE_SPACE_FACTOR: u64 = 8;
 /// The forecast uses the archive's growth over this many measurements.
 const SAMPLE_COUNT: usize = 60;
 
@@ -52,6 +54,11 @@ impl DiskMonitor {
         });
         let free_bytes = self.free_bytes?;
         Some(DiskSpace { free_bytes, min_free_bytes: self.min_free_bytes, growth_rate })
+    }
+
+    /// Returns whether data that can wait leaves enough room for bindings.
+    pub fn has_spare_space(&self) -> bool {
+        self.free_bytes.is_some_and(|bytes| bytes / SPARE_SPACE_FACTOR >= self.min_free_bytes)
     }
 
     pub fn is_full(&self) -> bool {

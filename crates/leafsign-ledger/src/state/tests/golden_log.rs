@@ -177,6 +177,7 @@ fn create_log() -> Vec<Entry> {
         Decision::PlaceStores(Box::default()),
         Decision::SetLedgerFull(true),
         create_change(AdminEvent::SetKeyRate { key_index: KEY, max_rate: 7, burst: 2048 }),
+        create_change(AdminEvent::SetPrebuiltLeaves { key_index: KEY, leaf_count: Some(9) }),
         Decision::AnchorPrefix(PrefixAnchoring {
             replaced: None,
             digest: [6; 32],

@@ -253,6 +253,7 @@ fn refuses_a_key_that_no_restore_could_list() {
         profile: None,
         held_leaves: None,
         recovery_leaves: None,
+        prebuilt_leaves: None,
         import: None,
     };
     let ids = (1..MAX_KEY_COUNT).map(|index| CeilingId::from_public_key(&index.to_le_bytes()));
