@@ -10,9 +10,10 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+from client import Client
 from cluster import LOOPBACK_ADDRESS, Cluster, Node, copy_directory, empty_directory, send_signal, wait_until
 from faults import expect_liveness, pause_nodes, record_step, run_step
-from history import Finding
+from history import Finding, Request
 from restores import Restores
 from upgrade import list_cluster_versions, wait_for_next_version
 from workload import Workload
@@ -28,6 +29,7 @@ FIRST_LEDGER_COUNT = 3
 SIGNER_COUNT = 3
 APPLY_TIMEOUT_S = 20
 MAX_RUN_COUNT = 12
+STEADY_KEY = "steady"
 STEP_LINE = re.compile("move to |add ledger-|remove ledger-")
 
 Command = subprocess.Popen[str]
@@ -39,7 +41,9 @@ def run_member_changes(cluster: Cluster, seed: int, binary: Path, has_faults: bo
     cluster.start_from_spec(FIRST_LEDGER_COUNT, SIGNER_COUNT)
     workload = Workload(cluster, seed)
     changes = MemberChanges(cluster, workload, random.Random(seed))
+    workload.client.create_key(STEADY_KEY, params="h10w4/h10w4", max_rate=1000)
     workload.start_traffic()
+    workload.start_thread(changes.sign_steadily, 20)
     time.sleep(2)
     if cluster.binary != binary:
         run_step(workload, "upgrade", partial(changes.upgrade_nodes, binary))
@@ -60,6 +64,12 @@ class MemberChanges(Restores):
         self.stores = dict(enumerate(cluster.stores))
         self.faults: list[Callable[[Command], None]] = []
         cluster.resources.callback(lambda: send_signal(self.nodes.values(), signal.SIGKILL))
+
+    def sign_steadily(self, client: Client, generator: random.Random) -> None:
+        """Sends requests that no limit refuses, and retries none."""
+        while not self.cluster.traffic_stop.wait(0.02):
+            request = Request("admin", STEADY_KEY, generator.randbytes(8).hex(), generator.randbytes(32))
+            client.sign_request(generator.choice(client.signers), self.cluster.service.admin, request)
 
     def upgrade_nodes(self, binary: Path) -> None:
         cluster = self.cluster
@@ -209,9 +219,9 @@ class MemberChanges(Restores):
         cluster.start_nodes(node for node in first_nodes if node in cluster.ledgers)
 
     def expect_no_failed_request(self, start: float) -> None:
-        """Even an attempt that a retry makes up for counts, if it gets no reply or a 5xx."""
+        """Other keys reach their limits, and a refusal that crosses a change of the leader is a 503."""
         self.workload.wait_until_signing()
         end = time.monotonic()
         attempts = [attempt for attempt in self.history.attempts if start <= attempt.start and attempt.end < end]
-        failed = [attempt for attempt in attempts if not attempt.status or attempt.status >= 500]
+        failed = [attempt for attempt in attempts if attempt.request.key == STEADY_KEY and attempt.status != 200]
         self.history.findings += [Finding("failed-attempt", str(attempt)) for attempt in failed]
