@@ -74,6 +74,8 @@ pub use self::world::World;
 
 /// One of this many seeds starts with an archive whose unanchored prefix needs a verification.
 const PREFIX_SEED_PERIOD: u64 = 12;
+/// It shares no factor with `PREFIX_SEED_PERIOD`, so that some seeds have both.
+const SMALL_INDEX_SEED_PERIOD: u64 = 5;
 
 /// Runs each of `seeds` with the default timeout, on all cores.
 pub fn run_seeds(seeds: Range<u64>) -> SimulationSummary {
@@ -84,6 +86,7 @@ pub fn run_seeds(seeds: Range<u64>) -> SimulationSummary {
 pub fn run_seed(seed: u64) -> Report {
     let mut rng = Rng::with_seed(seed);
     let mut settings = Settings::generate(&mut rng);
+    settings.has_small_index = seed % SMALL_INDEX_SEED_PERIOD == 1;
     if seed % PREFIX_SEED_PERIOD == PREFIX_SEED_PERIOD - 1 {
         (settings.first_version, settings.has_unanchored_prefix) = (4, true);
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use leafsign_ledger::state::CLUSTER_VERSION;
-use leafsign_ledger::storage::StorageOptions;
+use leafsign_ledger::storage::{IndexOptions, StorageOptions};
 use leafsign_ledger::{Policy, ReplicaConfig, Timing};
 use leafsign_protocol::Slot;
 use leafsign_signer::core::CoreConfig;
@@ -16,6 +16,12 @@ pub const START_TIME_MS: u64 = 1_800_000_000_000;
 
 /// Short enough that a run seals some segments.
 pub(super) const ARCHIVE_SEGMENT_LEN: u64 = 64 << 10;
+const SMALL_INDEX: IndexOptions = IndexOptions {
+    max_filter_len: 600,
+    max_run_chunk_count: 1,
+    max_partition_entry_count: 64,
+    max_awaited_read_count: 1,
+};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -28,6 +34,8 @@ pub struct Settings {
     pub first_version: u32,
     /// Whether the records get anchors only from cluster version 5, as those of older releases do from 4.
     pub has_unanchored_prefix: bool,
+    /// Whether every run is full, few filters fit, and all but single old retries are deferred.
+    pub has_small_index: bool,
     pub follower_commit: bool,
     pub timing: Timing,
     pub log_retention_len: u64,
@@ -84,6 +92,7 @@ impl Settings {
                 _ => CLUSTER_VERSION,
             },
             has_unanchored_prefix: false,
+            has_small_index: false,
             follower_commit: rng.u8(..3) > 0,
             timing: Timing {
                 max_pause_ms: choose(rng, &[1000, 2000]),
@@ -154,6 +163,7 @@ impl Settings {
         StorageOptions {
             log_segment_len: self.log_segment_len,
             archive_segment_len: ARCHIVE_SEGMENT_LEN,
+            index: if self.has_small_index { SMALL_INDEX } else { IndexOptions::default() },
             ..StorageOptions::default()
         }
     }

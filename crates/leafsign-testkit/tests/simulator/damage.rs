@@ -2,6 +2,7 @@
 
 mod certificates;
 mod lost_indexes;
+mod partitions;
 
 use leafsign_ledger::Policy;
 use leafsign_ledger::state::{BlobKind, CLUSTER_VERSION};
