@@ -46,7 +46,6 @@ impl LedgerState {
             self.recovery.version_4.record_batch(position, start_ms, batch.wall_time_ms);
         }
         self.advance_clock(batch.wall_time_ms, batch.elapsed_us);
-        self.prefetch_bindings(&batch.decisions, records);
         for decision in batch.decisions {
             if let Decision::CheckDigest(digest) = decision {
                 effects.logged_digest = Some((position.leader.slot, digest));

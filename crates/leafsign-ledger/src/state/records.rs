@@ -85,15 +85,6 @@ impl Records<'_> {
         matches!(self, Self::Speculative)
     }
 
-    pub(super) fn prefetch_bindings<'a>(
-        &self,
-        requests: impl Iterator<Item = (u32, u64, &'a str)>,
-    ) {
-        if let Self::Archive(archive) = self {
-            archive.prefetch_bindings(requests);
-        }
-    }
-
     /// See [`Archive::set_history_hash`].
     pub(super) fn set_history_hash(&mut self, history_hash: Option<HistoryHash>) {
         if let Self::Archive(archive) = self {

@@ -7,7 +7,7 @@ use super::LedgerState;
 use super::audit_chain::encode_hashed_binding;
 use super::check::{ApplyError, CheckFailure, ensure};
 use super::contexts::{encode_inline_data, encode_reference};
-use super::decision::{Decision, KeyIndex, SignBatch, SignItem, Verdict};
+use super::decision::{KeyIndex, SignBatch, SignItem, Verdict};
 use super::effects::{Effects, Reply, SignedItem};
 use super::lookups::Lookup;
 use super::records::Records;
@@ -17,18 +17,6 @@ use crate::storage::{Attribution, BindingRecord, MAX_ATTRIBUTION_LEN, StorageErr
 const MAX_HINTS_PER_LEASE: usize = 4;
 
 impl LedgerState {
-    /// Loads the index memory of these items into the CPU cache, with the misses overlapping.
-    pub fn prefetch_items<'a>(
-        &self,
-        items: impl Iterator<Item = &'a SignItem>,
-        records: &Records<'_>,
-    ) {
-        records.prefetch_bindings(items.filter_map(|item| {
-            let key = self.keys.get(item.key_index.0 as usize)?;
-            Some((item.team_id.0, key.identity.id.0, item.request_id.as_str()))
-        }));
-    }
-
     /// Spends the leaf of `item`'s verdict, without looking its request ID up.
     pub fn spend_leaf(&mut self, session: u64, item: &SignItem) -> Result<(), CheckFailure> {
         let Some(leaf) = item.verdict.get_new_leaf() else { return Ok(()) };
@@ -53,14 +41,6 @@ impl LedgerState {
             self.team_rates.withdraw_leaf(item.team_id, rate_limit, now_us);
         }
         Ok(())
-    }
-
-    pub(super) fn prefetch_bindings(&self, decisions: &[Decision], records: &Records<'_>) {
-        let items = decisions.iter().flat_map(|decision| match decision {
-            Decision::Sign(batch) => batch.items.as_slice(),
-            _ => &[],
-        });
-        self.prefetch_items(items, records);
     }
 
     pub(super) fn apply_sign_batch(
@@ -137,7 +117,7 @@ impl LedgerState {
             Verdict::Replay => match self.look_up(item, records) {
                 Ok(Lookup::Bound { leaf }) => (leaf, true),
                 Ok(Lookup::Conflict) => return Ok(Err(Refusal::RequestIdConflict)),
-                // The binding became unusable, or was refused, or the leader's lookup failed.
+                // The binding became unusable, or was refused, or a lookup failed or was deferred.
                 Ok(_) => return Ok(Err(Refusal::TreeNotReady)),
                 // A replay changes no state, so only this request depends on the record.
                 Err(StorageError::DamagedRecord { offset, .. }) => {
