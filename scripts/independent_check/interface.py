@@ -334,6 +334,8 @@ class Interface:
         cluster.run_command(1, "dev", "--data-dir", cluster.root, "--base-port", cluster.base_port)
 
         self.client.create_key("unused", params="h5w4/h5w4")
+        public_key_route = "GET /v1/keys/plain/public-key"
+        public_key = self.expect_reply("200", public_key_route, admin).body
         cluster.stop_dev()
         cluster.start_dev(expected_output="--nothing-lost")
         self.client = Client(cluster.service, self.history)
@@ -341,11 +343,13 @@ class Interface:
             self.wait_for_sealed_reply(signer)
         batch = {"requests": [{"request_id": "r0", "message": "MA=="}]}
         for route, body in (
-            ("GET /v1/keys", None), ("GET /v1/keys/demo", None), ("GET /v1/keys/plain/public-key", None),
+            ("GET /v1/keys", None), ("GET /v1/keys/demo", None), ("GET /v1/keys/absent/public-key", None),
             ("POST /v1/keys/plain/sign", b""), ("POST /v1/keys/small/sign-batch", batch), ("GET /v1/audit", None),
             ("POST /v1/keys", {"name": "k"}), ("POST /v1/teams", {"name": "t"}), ("POST /v1/teams/team/tokens", None),
         ):  # fmt: skip
             self.expect_reply("503 ledger_sealed", route, admin, body)
+        self.expect_equal("a sealed ledger's key", self.expect_reply("200", public_key_route, admin).body, public_key)
+        self.expect_reply("503 ledger_sealed", public_key_route, Token("", "unknown"))
         self.expect_reply("200", "GET /healthz", None)
         self.expect_reply("503 ledger_sealed", "GET /readyz", None)
         self.expect_equal(

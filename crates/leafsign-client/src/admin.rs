@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use http::Method;
 use leafsign_protocol::admin::{
-    KeyPage, KeyStatus, KeyUpdate, TeamSpec, TeamStatus, TeamUpdate, TokenRole, TokenStatus,
+    KeyPage, KeyStatus, KeyUpdate, PublicKeyInfo, TeamSpec, TeamStatus, TeamUpdate, TokenRole,
+    TokenStatus,
 };
 use leafsign_protocol::http::{CreateKeyBody, CreateTokenBody, NewToken, TeamList, TokenList};
 use leafsign_protocol::key_import::ImportKeyBody;
@@ -15,7 +16,7 @@ use serde::de::DeserializeOwned;
 
 use crate::connection::Request;
 use crate::encoding::{append_query, create_json_request, format_path};
-use crate::reply_kind::{check_deletion, decode_json, decode_no_content};
+use crate::reply_kind::{check_deletion, decode_json, decode_no_content, decode_public_key};
 use crate::{Client, Error};
 
 /// Time beyond a small request for a change or a page of results.
@@ -24,6 +25,19 @@ pub(crate) const ADMIN_TIME: Duration = Duration::from_secs(2);
 const KEY_CREATION_TIME: Duration = Duration::from_secs(6 * 3600);
 
 impl Client {
+    /// Returns the cluster's public key of `name` and its profile, even while the ledger is sealed.
+    pub async fn fetch_public_key(&self, name: &str) -> Result<PublicKeyInfo, Error> {
+        let request = Request::new(Method::GET, format_path("key", name, "/public-key")?);
+        let exchange = self.send_with_retries(request, ADMIN_TIME, decode_public_key).await;
+        match exchange.result? {
+            (public_key, Some(profile)) => Ok(PublicKeyInfo { public_key, profile }),
+            // A signer of release 0.4.0 does not send the profile.
+            (public_key, None) => {
+                Ok(PublicKeyInfo { public_key, profile: self.get_key(name).await?.profile })
+            }
+        }
+    }
+
     /// Creates a key and returns once it can sign.
     pub async fn create_key(&self, body: &CreateKeyBody) -> Result<KeyStatus, Error> {
         self.request_key(create_json_request(Method::POST, "/v1/keys".into(), body)).await

@@ -2,6 +2,8 @@
 
 use bytes::Bytes;
 use http::{Response, StatusCode, header};
+use leafsign_protocol::DeviceProfile;
+use leafsign_protocol::http::KEY_PROFILE_HEADER;
 use serde::de::DeserializeOwned;
 
 use crate::Error;
@@ -20,6 +22,17 @@ pub(crate) fn decode_binary(response: &Response<Bytes>) -> Result<Bytes, String>
         true => Err("the body is empty".into()),
         false => Ok(response.body().clone()),
     }
+}
+
+/// Also returns the key's profile, if the reply has that header with a value that this release knows.
+pub(crate) fn decode_public_key(
+    response: &Response<Bytes>,
+) -> Result<(Vec<u8>, Option<Option<DeviceProfile>>), String> {
+    let profile = match response.headers().get(KEY_PROFILE_HEADER).and_then(|it| it.to_str().ok()) {
+        Some("none") => Some(None),
+        name => name.and_then(|name| serde_json::from_value(name.into()).ok()),
+    };
+    Ok((decode_binary(response)?.into(), profile))
 }
 
 pub(crate) fn decode_no_content(response: &Response<Bytes>) -> Result<(), String> {

@@ -141,6 +141,16 @@ pub enum AdminReply {
     Tokens(Page<TokenStatus>),
     Audit(AuditPage),
     LoginRules(Vec<LoginRule>),
+    /// Only a signer's core creates it, while the ledger is sealed.
+    PublicKey(PublicKeyInfo),
+}
+
+/// The part of a [`KeyStatus`] that never changes, and so needs no commit.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct PublicKeyInfo {
+    /// The raw HSS public key.
+    pub public_key: Vec<u8>,
+    pub profile: Option<DeviceProfile>,
 }
 
 impl AdminReply {

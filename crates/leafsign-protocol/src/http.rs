@@ -16,6 +16,9 @@ use crate::{Attributes, DeviceProfile, ErrorCode, Refusal};
 /// The header of a signing request that names the public key which the caller expects.
 pub const PUBLIC_KEY_HEADER: &str = "leafsign-public-key-sha256";
 
+/// The header of a public key's reply with the key's profile, or with `none`.
+pub const KEY_PROFILE_HEADER: &str = "leafsign-key-profile";
+
 /// The header of a request for one signature that asks for the public key in the JSON reply.
 pub const INCLUDE_PUBLIC_KEY_HEADER: &str = "leafsign-include-public-key";
 

@@ -56,6 +56,8 @@ pub enum SignerMessage {
     ReportLeaf { tree_id: TreeId, leaf_index: TreeLeafIndex },
     /// A batch to sign, sent to both replicas of `shortcut`. Its follower answers as for `Submit`.
     SubmitByShortcut { sequence: u64, timeout_ms: u32, submission: Submission, shortcut: Shortcut },
+    /// Sent to a sealed replica of wire version 6; answered with [`ReplicaMessage::PublicKey`].
+    FetchPublicKey { sequence: u64, token_hash: TokenHash, key_name: String },
 }
 
 /// How a signer without a nearby replica saves up to half a round trip between regions: it forwards
@@ -240,6 +242,11 @@ pub enum ReplicaMessage {
         tree_id: TreeId,
         subtree_index: u32,
         is_ledger_correct: bool,
+    },
+    /// `None` unless the replica can vouch for the key. No commit confirms a refusal, so it has no cause.
+    PublicKey {
+        sequence: u64,
+        key: Option<crate::admin::PublicKeyInfo>,
     },
 }
 

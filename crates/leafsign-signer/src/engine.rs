@@ -191,6 +191,21 @@ impl Engine {
         receiver.await.expect("the core answers every call")
     }
 
+    /// See [`Input::PublicKey`].
+    pub async fn fetch_sealed_public_key(
+        &self,
+        connection_id: u64,
+        token_hash: TokenHash,
+        key_name: String,
+    ) -> Result<AdminReply, Problem> {
+        let (reply, receiver) = oneshot::channel();
+        self.take_step(|state| {
+            let call_id = state.add_caller(Caller::Admin(reply));
+            Input::PublicKey { connection_id, call_id, token_hash, key_name }
+        });
+        receiver.await.expect("the core answers every call")
+    }
+
     /// Returns whether a sign request would be queued. `hash_token` runs only during overload.
     pub fn admit_sign_request(
         &self,

@@ -230,13 +230,13 @@ async fn write_public_key(
     let is_terminal = args.output.as_deref().is_none_or(is_standard_output)
         && !options.json
         && std::io::IsTerminal::is_terminal(&std::io::stdout());
-    let key = client.get_key(&args.name).await?;
+    let key = client.fetch_public_key(&args.name).await?;
     let format = args.format.unwrap_or(if is_terminal {
         PublicKeyFormatOption::Pem
     } else {
         key.profile.into()
     });
-    let bytes = format.encode_public_key(&args.name, &hex::decode(key.public_key)?)?;
+    let bytes = format.encode_public_key(&args.name, &key.public_key)?;
     match &args.output {
         Some(path) => write_file(path, &bytes)?,
         None if !options.json => print_bytes(&bytes)?,

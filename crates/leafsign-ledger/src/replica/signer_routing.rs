@@ -19,7 +19,7 @@ use super::signer_evidence::CheckedEvidence;
 use super::signers::Connection;
 use super::witnesses::WitnessResponse;
 use super::{Action, Phase, Replica};
-use crate::work::{Read, Waiter};
+use crate::work::{PublicKeyQuery, Read, Waiter};
 
 impl Replica {
     pub(super) fn handle_signer_message(
@@ -66,6 +66,24 @@ impl Replica {
                 }
                 return;
             }
+            SignerMessage::FetchPublicKey { sequence, token_hash, key_name } => {
+                let (waiter, wall_time_ms) =
+                    (Waiter { connection: to, sequence }, self.now.wall_time_ms);
+                let read = Read::PublicKey(Box::new(PublicKeyQuery {
+                    waiter,
+                    token_hash,
+                    key_name,
+                    wall_time_ms,
+                }));
+                if !(self.may_serve_public_keys() && self.start_read(read, actions)) {
+                    self.send_to_signer(
+                        to,
+                        ReplicaMessage::PublicKey { sequence, key: None },
+                        actions,
+                    );
+                }
+                return;
+            }
             SignerMessage::FetchTree { tree_id, claim } => Read::Tree { to, tree_id, claim },
             SignerMessage::FetchLeaves { tree_id, subtrees } => {
                 Read::Leaves { to, tree_id, subtrees }
@@ -78,6 +96,16 @@ impl Replica {
         if self.is_replicating() && !self.checkpoints.is_diverged() {
             self.start_read(read, actions);
         }
+    }
+
+    /// Returns whether this replica has the latest data of a sealed ledger. A later epoch may have
+    /// given a lost key's name to another key.
+    fn may_serve_public_keys(&self) -> bool {
+        (self.seal_cause.is_some() || self.get_seal().is_some())
+            && self.is_replicating()
+            && !self.checkpoints.is_diverged()
+            && !self.needs_migration()
+            && self.merge_observed_marks().highest_epoch <= self.summary.header.epoch
     }
 
     pub(super) fn send_to_signer(

@@ -75,6 +75,7 @@ pub enum Read {
     Status { recipient: StatusRecipient, status: Box<ReplicaStatus> },
     SaveTailIndex,
     Prefix { generation: u64, task: Box<super::PrefixTask> },
+    PublicKey(Box<super::PublicKeyQuery>),
 }
 
 #[derive(Debug)]
@@ -454,6 +455,7 @@ impl Applier {
                 Some(self.read_archive(caller, &checkpoint, range)?)
             }
             Read::Prefix { generation, task } => Some(self.start_prefix_task(generation, *task)?),
+            Read::PublicKey(query) => Some(self.read_public_key(&query)),
             Read::SaveTailIndex => self.save_tail_index(),
             Read::Status { recipient, status } => Some(self.describe_replica(recipient, status)),
         })
@@ -474,7 +476,7 @@ impl Read {
                 JobQueueKind::Hash
             }
             Self::Export { .. } | Self::Archive { .. } => JobQueueKind::Export,
-            Self::Status { .. } => JobQueueKind::Describe,
+            Self::Status { .. } | Self::PublicKey(_) => JobQueueKind::Describe,
             Self::Prefix { .. } => JobQueueKind::Build,
             Self::SaveTailIndex => JobQueueKind::Checkpoint,
         }

@@ -19,6 +19,7 @@ mod jobs;
 mod log_writer;
 mod prefix;
 mod prefix_jobs;
+mod public_keys;
 mod scrub;
 mod slice_reader;
 mod snapshot;
@@ -38,6 +39,7 @@ pub use self::jobs::{
 };
 pub use self::log_writer::{LogTask, LogWriter};
 pub use self::prefix::{PrefixCheck, PrefixResult, PrefixTask};
+pub use self::public_keys::PublicKeyQuery;
 pub use self::snapshot::{AppliedSummary, PrefixSummary, Snapshot};
 use crate::ReplicaError;
 use crate::state::{Effects, Lookup, SignBatch};

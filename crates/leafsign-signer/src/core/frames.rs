@@ -44,6 +44,9 @@ impl Core {
                     self.set_readiness(slot, Readiness::NotReady);
                 }
             }
+            ReplicaMessage::PublicKey { sequence, key } => {
+                self.handle_public_key(slot, sequence, key, context)
+            }
             ReplicaMessage::Tree(material) => self.trees.handle_material(material, context),
             ReplicaMessage::Leaves { tree_id, first_subtree, leaf_hashes } => {
                 for (tree, subtree) in

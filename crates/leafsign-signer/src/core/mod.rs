@@ -14,6 +14,7 @@ mod evidence;
 mod frames;
 pub mod jobs;
 mod leaves;
+mod public_keys;
 mod replicas;
 mod session;
 mod signing;
@@ -43,6 +44,7 @@ pub use evidence::{SavedState, SavedStateError};
 use crate::jobs::{Job, JobOutput, SignJob, SignReceipt};
 use admission::Admission;
 use evidence::ObservedMarks;
+use public_keys::PublicKeyFetches;
 use replicas::Replicas;
 use session::Session;
 use signing::SigningQueue;
@@ -70,6 +72,7 @@ pub struct Core {
     session: Session,
     admission: Admission,
     submissions: Submissions,
+    public_keys: PublicKeyFetches,
     signing: SigningQueue,
     trees: Trees,
     tree_jobs: TreeJobs,
@@ -137,6 +140,13 @@ pub enum Input {
         request: AdminRequest,
         /// Without one, this attempt is a call of its own.
         identity: Option<CallIdentity>,
+    },
+    /// Asks a sealed ledger for a public key; answered with [`AdminReply::PublicKey`].
+    PublicKey {
+        connection_id: u64,
+        call_id: CallId,
+        token_hash: TokenHash,
+        key_name: String,
     },
     Frame {
         slot: Slot,
@@ -265,6 +275,7 @@ impl Core {
             session: Session::new(session_id),
             admission: Admission::new(config.queue_capacity),
             submissions: Submissions::new(&config, first_counter),
+            public_keys: PublicKeyFetches::default(),
             signing: SigningQueue::new(config.thread_count),
             trees: Trees::new(&config),
             tree_jobs: TreeJobs::new(config.thread_count),
@@ -288,6 +299,9 @@ impl Core {
                     identity,
                     context,
                 );
+            }
+            Input::PublicKey { connection_id, call_id, token_hash, key_name } => {
+                self.fetch_public_key(connection_id, call_id, token_hash, &key_name, context)
             }
             Input::Frame { slot, frame } => self.handle_frame(slot, frame, context),
             Input::LinkReset(slot) => self.handle_link_reset(slot),
@@ -488,6 +502,7 @@ impl Core {
         self.admission.expire_tokens(now);
         self.expire_submissions(self.check_ledger().err(), context);
         self.expire_bound_requests(context);
+        self.expire_public_key_fetches(context);
         self.trees.check_timeouts(&self.replicas, context);
     }
 

@@ -270,6 +270,14 @@ impl Replicas {
         self.is_ready(slot) && !self.get_replica(slot).is_suspected
     }
 
+    /// Returns the replicas of wire version 6 that report a seal.
+    pub fn list_sealed_slots(&self) -> impl Iterator<Item = Slot> {
+        self.list_slots().filter(|slot| {
+            let replica = self.get_replica(*slot);
+            matches!(replica.readiness, Readiness::Sealed(_)) && replica.cluster_version > 0
+        })
+    }
+
     /// Returns the ledger's explanation if no replica is ready and one reports that it is sealed.
     pub fn get_seal_reason(&self) -> Option<&str> {
         if self.home.is_some() || !self.has_current_revocations() {

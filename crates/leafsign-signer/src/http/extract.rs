@@ -49,6 +49,9 @@ pub(super) struct Caller {
     identity: Option<CallIdentity>,
 }
 
+/// A [`Caller`] that a sealed ledger does not refuse at once.
+pub(super) struct SealTolerantCaller(pub Caller);
+
 pub(super) struct Path<T>(pub T);
 
 pub(super) struct Query<T>(pub T);
@@ -66,9 +69,22 @@ impl Caller {
         version: Version,
         headers: &HeaderMap,
     ) -> ApiResult<Self> {
+        Self::from_headers(api, connection, version, headers, false)
+    }
+
+    fn from_headers(
+        api: &Arc<Api>,
+        connection: Arc<Account>,
+        version: Version,
+        headers: &HeaderMap,
+        tolerates_seal: bool,
+    ) -> ApiResult<Self> {
         let token_hash = find_bearer_token(headers).map(TokenHash::from_token);
-        let known_client = api.engine.read_core(|core| {
-            core.check_accepting().map(|()| token_hash.and_then(|hash| core.find_client(&hash)))
+        let known_client = api.engine.read_core(|core| match core.check_accepting() {
+            Err(problem) if !(tolerates_seal && problem.code == ErrorCode::LedgerSealed) => {
+                Err(problem)
+            }
+            _ => Ok(token_hash.and_then(|hash| core.find_client(&hash))),
         })?;
         connection.set_client(known_client);
         let token_hash = token_hash
@@ -152,12 +168,8 @@ impl Caller {
         let client = self.api.engine.read_core(|core| core.find_client(&self.token_hash));
         client.unwrap_or(Client::Token(self.token_hash))
     }
-}
 
-impl FromRequestParts<Arc<Api>> for Caller {
-    type Rejection = ApiError;
-
-    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> ApiResult<Self> {
+    fn from_parts(parts: &mut Parts, api: &Arc<Api>, tolerates_seal: bool) -> ApiResult<Self> {
         let target_len = parts.uri.path_and_query().map_or(0, |target| target.as_str().len());
         if target_len > MAX_TARGET_BYTES {
             return Err(create_invalid_request_error(format_args!(
@@ -166,8 +178,25 @@ impl FromRequestParts<Arc<Api>> for Caller {
         }
         let connection =
             parts.extensions.remove().expect("the connection adds its account to each request");
-        let caller = Self::new(api, connection, parts.version, &parts.headers)?;
+        let caller =
+            Self::from_headers(api, connection, parts.version, &parts.headers, tolerates_seal)?;
         Ok(Self { identity: find_call_identity(&parts.headers)?, ..caller })
+    }
+}
+
+impl FromRequestParts<Arc<Api>> for Caller {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> ApiResult<Self> {
+        Self::from_parts(parts, api, false)
+    }
+}
+
+impl FromRequestParts<Arc<Api>> for SealTolerantCaller {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> ApiResult<Self> {
+        Caller::from_parts(parts, api, true).map(Self)
     }
 }
 

@@ -9,10 +9,13 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use leafsign_formats::{PublicKeyFormat, encode_public_key};
+use leafsign_protocol::DeviceProfile;
 use leafsign_protocol::ErrorCode;
-use leafsign_protocol::admin::{AdminRequest, KeyPage, KeySpec, KeyState, KeyStatus, KeyUpdate};
+use leafsign_protocol::admin::{
+    AdminReply, AdminRequest, KeyPage, KeySpec, KeyState, KeyStatus, KeyUpdate, PublicKeyInfo,
+};
 use leafsign_protocol::audit::{AuditPage, AuditQuery};
-use leafsign_protocol::http::CreateKeyBody;
+use leafsign_protocol::http::{CreateKeyBody, KEY_PROFILE_HEADER};
 use leafsign_protocol::key_import::ImportKeyBody;
 use leafsign_protocol::limits::{MAX_AUDIT_PAGE_ITEM_COUNT, MAX_PAGE_ITEM_COUNT, check_name};
 use serde::Deserialize;
@@ -22,7 +25,7 @@ use utoipa_axum::routes;
 
 use super::api::Api;
 use super::body::receive_json;
-use super::extract::{Caller, NoFields, Path, Query, call_ledger};
+use super::extract::{Caller, NoFields, Path, Query, SealTolerantCaller, call_ledger};
 use super::openapi::Binary;
 use super::pages::{PageQuery, check_page_len, encode_page};
 use super::problem::{ApiError, ApiResult, create_invalid_request_error};
@@ -160,6 +163,8 @@ async fn update_key(
 }
 
 /// Get a key's public key
+///
+/// It works while the ledger is sealed. The header `Leafsign-Key-Profile` has the key's profile, or `none`.
 #[utoipa::path(
     get, path = "/v1/keys/{key}/public-key", tag = "keys", params(("key" = String, Path), PublicKeyQuery),
     responses(
@@ -169,18 +174,35 @@ async fn update_key(
     )
 )]
 async fn get_public_key(
-    caller: Caller,
+    SealTolerantCaller(caller): SealTolerantCaller,
     Path(name): Path<String>,
     Query(PublicKeyQuery { format }): Query<PublicKeyQuery>,
 ) -> ApiResult<impl IntoResponse> {
-    let key = fetch_key(&caller, name).await?;
-    let public_key = hex::decode(key.public_key).expect("the ledger sends hexadecimal");
+    let PublicKeyInfo { public_key, profile } = fetch_public_key(&caller, name).await?;
     let content_type = match format {
         PublicKeyFormat::Pem => "application/x-pem-file",
         _ => "application/octet-stream",
     };
     let bytes = encode_public_key(&public_key, format).map_err(create_invalid_request_error)?;
-    Ok(([(CONTENT_TYPE, content_type)], bytes))
+    let profile = [(KEY_PROFILE_HEADER, profile.map_or("none", DeviceProfile::as_str))];
+    Ok(([(CONTENT_TYPE, content_type)], profile, bytes))
+}
+
+async fn fetch_public_key(caller: &Caller, name: String) -> ApiResult<PublicKeyInfo> {
+    match fetch_key(caller, name.clone()).await {
+        Ok(KeyStatus { public_key, profile, .. }) => {
+            let public_key = hex::decode(public_key).expect("the ledger sends hexadecimal");
+            Ok(PublicKeyInfo { public_key, profile })
+        }
+        Err(ApiError(problem)) if problem.code == ErrorCode::LedgerSealed => {
+            let (engine, connection_id) = (&caller.api.engine, caller.connection.number);
+            match engine.fetch_sealed_public_key(connection_id, caller.token_hash, name).await? {
+                AdminReply::PublicKey(key) => Ok(key),
+                _ => unreachable!("the core answers with a public key"),
+            }
+        }
+        Err(error) => Err(error),
+    }
 }
 
 /// Stop new signatures with a key, on every signer (admin)

@@ -47,7 +47,9 @@ impl World {
         }
         trace::set_context(self.now_ms, None);
         let lacking_count = self.count_replicas_without_vote();
-        self.may_have_lost_majority |= lacking_count >= self.settings.get_majority_count()
+        let spare_count =
+            usize::from(self.settings.replica_count) - self.settings.get_majority_count();
+        self.may_have_lost_majority |= lacking_count > spare_count
             || (lacking_count > 0 && self.now_ms < self.unreachable_until_ms);
         if self.now_ms % STATUS_INTERVAL_MS < self.settings.step_ms {
             self.poll_statuses()?;

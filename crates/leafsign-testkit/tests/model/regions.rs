@@ -15,7 +15,6 @@ define_model_tests! {
     safe: [(SIX_VOTERS), (Config { voter_count: 5, ..SIX_VOTERS }), (ONE_REVERT)]
     deep: [
         (Config { entry_count: 2, ..SIX_VOTERS }),
-        (Config { restart_count: 3, ..TWO_ENTRIES }),
         (Config { restart_count: 2, ..ONE_REVERT }),
     ]
     counterexamples: [

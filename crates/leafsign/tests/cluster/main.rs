@@ -52,6 +52,7 @@ mod restores_slow;
 mod revocations;
 mod roles;
 mod rolling_upgrade;
+mod sealed_reads;
 mod sectors;
 mod sign_batch;
 mod signer_instances;
