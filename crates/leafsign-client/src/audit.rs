@@ -1,8 +1,9 @@
 //! Searches of the audit log.
 
 use bytes::Bytes;
-use http::{Method, Response};
+use http::{HeaderValue, Method, Response};
 use leafsign_protocol::audit::{AuditPage, AuditQuery};
+use leafsign_protocol::http::ACCEPT_GAPS_HEADER;
 use leafsign_protocol::limits::MAX_AUDIT_PAGE_ITEM_COUNT;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -26,9 +27,9 @@ pub struct AuditPages<'a> {
 }
 
 impl Client {
-    /// Returns one page of audit records.
+    /// Returns one page of audit records. If it has a `gap`, lost records may have matched too.
     pub async fn search_audit(&self, query: &AuditQuery) -> Result<AuditPage, Error> {
-        self.get_json(append_query(AUDIT_PATH, query), ADMIN_TIME).await
+        self.send_with_retries(create_request(query), ADMIN_TIME, decode_json).await.result
     }
 
     /// Returns every page of `query`. Without a `limit`, pages have the maximum length.
@@ -49,7 +50,7 @@ impl AuditPages<'_> {
     /// next one is fetched.
     pub async fn fetch_encoded_page(&mut self) -> Result<Option<EncodedAuditPage>, Error> {
         let Some(query) = &mut self.next_query else { return Ok(None) };
-        let request = Request::new(Method::GET, append_query(AUDIT_PATH, query));
+        let request = create_request(query);
         let (page, next_cursor) =
             self.client.send_with_retries(request, ADMIN_TIME, decode_next_cursor).await.result?;
         query.cursor = next_cursor;
@@ -62,6 +63,12 @@ impl EncodedAuditPage {
     pub fn decode(&self) -> Result<AuditPage, Error> {
         parse_json(&self.0)
     }
+}
+
+fn create_request(query: &AuditQuery) -> Request {
+    let mut request = Request::new(Method::GET, append_query(AUDIT_PATH, query));
+    request.headers.insert(ACCEPT_GAPS_HEADER, HeaderValue::from_static("true"));
+    request
 }
 
 /// Returns the page in `response` and its `next_cursor`, and decodes no record.

@@ -22,6 +22,9 @@ pub const KEY_PROFILE_HEADER: &str = "leafsign-key-profile";
 /// The header of a request for one signature that asks for the public key in the JSON reply.
 pub const INCLUDE_PUBLIC_KEY_HEADER: &str = "leafsign-include-public-key";
 
+/// The header of an audit search whose sender reads the `gap` of a page.
+pub const ACCEPT_GAPS_HEADER: &str = "leafsign-accept-gaps";
+
 /// The header of a signing request that holds its annotations, as a JSON object of strings.
 pub const ANNOTATIONS_HEADER: &str = "leafsign-annotations";
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use leafsign_formats::{PublicKeyFormat, encode_public_key};
 use leafsign_protocol::DeviceProfile;
@@ -15,7 +15,7 @@ use leafsign_protocol::admin::{
     AdminReply, AdminRequest, KeyPage, KeySpec, KeyState, KeyStatus, KeyUpdate, PublicKeyInfo,
 };
 use leafsign_protocol::audit::{AuditPage, AuditQuery};
-use leafsign_protocol::http::{CreateKeyBody, KEY_PROFILE_HEADER};
+use leafsign_protocol::http::{ACCEPT_GAPS_HEADER, CreateKeyBody, KEY_PROFILE_HEADER};
 use leafsign_protocol::key_import::ImportKeyBody;
 use leafsign_protocol::limits::{MAX_AUDIT_PAGE_ITEM_COUNT, MAX_PAGE_ITEM_COUNT, check_name};
 use serde::Deserialize;
@@ -239,12 +239,27 @@ async fn unfreeze_key(
 ///
 /// A team sees only its own records.
 #[utoipa::path(
-    get, path = "/v1/audit", tag = "audit", params(AuditQuery),
+    get, path = "/v1/audit", tag = "audit", params(
+        AuditQuery,
+        ("Leafsign-Accept-Gaps" = Option<bool>, Header, description = "Without it, a page with a `gap` is refused"),
+    ),
     responses((status = OK, description = "One page, in ledger order", body = AuditPage), ApiError)
 )]
-async fn search_audit(caller: Caller, Query(query): Query<AuditQuery>) -> ApiResult<Response> {
+async fn search_audit(
+    caller: Caller,
+    headers: HeaderMap,
+    Query(query): Query<AuditQuery>,
+) -> ApiResult<Response> {
     check_page_len(query.limit, MAX_AUDIT_PAGE_ITEM_COUNT)?;
     let page = call_ledger!(caller, AdminRequest::SearchAudit(query), Audit);
+    // A program that ignores the field would take the result for complete.
+    let accepts_gaps = headers.get(ACCEPT_GAPS_HEADER).is_some_and(|value| value == "true");
+    if let Some(gap) = page.gap.filter(|_| !accepts_gaps) {
+        return Err(create_invalid_request_error(format!(
+            "the result may be incomplete: an operator has accepted the loss of {gap}; upgrade the \
+             client, or send the header Leafsign-Accept-Gaps: true"
+        )));
+    }
     Ok(encode_page(&caller, page).await)
 }
 

@@ -179,6 +179,15 @@ fn assert_loss_is_stated(recorded: &RecordedCluster, byte_count: u64) {
     }
     let output = recorded.run_shell("leafsign audit search --request-id lost-request 2>&1");
     assert!(output.contains("may be incomplete") && !output.contains("no record"), "{output}");
+    // A program for release 0.4.0 ignores the `gap` of a page.
+    let cluster = &recorded.fixture.cluster;
+    let output = recorded.run_shell(&format!(
+        "curl --silent --cacert {:?} --oauth2-bearer {} '{}/v1/audit?request_id=lost-request'",
+        cluster.get_ca_path(),
+        cluster.admin_token(),
+        cluster.get_signer(0).get_endpoint()
+    ));
+    assert!(output.contains("may be incomplete") && !output.contains("next_cursor"), "{output}");
     let output = recorded.run_shell("leafsign audit export --output log.jsonl 2>&1");
     assert!(output.contains("the export is incomplete"), "{output}");
     recorded.run_shell("grep -q intact-request log.jsonl");
