@@ -297,7 +297,7 @@ class Interface:
                 self.expect_equal(f"output of `--json {command}`", output, "one JSON document")
         for command in (
             "", "other", "sign file", "sign --key cli", "sign --key cli --prehash md5 file", "key create", "verify file",
-            "sign --key cli file other --output both.sig", "key create k --params h6w8", "dev --ledgers 2",
+            "sign --key cli file other --output both.sig", "key create k --params h6w8", "dev --ledgers 8",
             f"recover {operator}", f"recover {operator} --nothing-lost --restored",
             f"recover {operator} --restored --stores-lost", f"recover {operator} --nothing-lost --stores-intact",
             f"recover {operator} --restored --stores-intact --stores-lost --generation 1",
