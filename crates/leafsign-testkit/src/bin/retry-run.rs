@@ -12,6 +12,8 @@ use leafsign_testkit::cluster::{Cluster, ClusterBuilder};
 use tokio::time::Instant;
 
 const BATCH_LEN: usize = 100;
+/// These fill a chunk, so that no retried request is among the latest, which a replica has in memory.
+const LATER_COUNT: usize = 130_000;
 const QUIET_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Signs requests on one signer, restarts the replicas, and retries the requests in random order with
@@ -21,7 +23,7 @@ struct Args {
     /// The `leafsign` binary
     #[arg(long)]
     binary: PathBuf,
-    #[arg(long, default_value_t = 400_000)]
+    #[arg(long, default_value_t = 200_000)]
     signature_count: usize,
     /// Each has one batch of 100 in flight
     #[arg(long, default_value_t = 16)]
@@ -40,8 +42,10 @@ fn main() -> Result<()> {
     let (busy, quiet) = (create_team(&cluster, "busy", 0)?, create_team(&cluster, "quiet", 1)?);
     let mut numbers = Vec::from_iter(0..args.signature_count);
     let job_len = numbers.len().div_ceil(args.job_count);
-    let jobs = numbers.chunks(job_len).map(|numbers| sign_numbers(&busy, numbers, None));
-    runtime.block_on(try_join_all(jobs))?;
+    for numbers in [&numbers, &Vec::from_iter(numbers.len()..numbers.len() + LATER_COUNT)] {
+        let jobs = numbers.chunks(job_len).map(|numbers| sign_numbers(&busy, numbers, None));
+        runtime.block_on(try_join_all(jobs))?;
+    }
     // This empties their caches of recent requests.
     for node in &cluster.ledgers {
         node.wait_for_checkpoint();
@@ -55,19 +59,25 @@ fn main() -> Result<()> {
             let deadline = Instant::now() + duration;
             let jobs = numbers.chunks(job_len).map(|it| sign_numbers(&busy, it, Some(deadline)));
             let latencies = tokio::spawn(measure_latencies(quiet.clone(), name.into(), deadline));
-            let retry_count: usize = try_join_all(jobs).await?.into_iter().sum();
-            let rate = retry_count as f64
-                / (duration + Instant::now().duration_since(deadline)).as_secs_f64();
+            let counts = try_join_all(jobs).await?;
+            let are_retries = numbers.first().is_some_and(|it| *it < args.signature_count);
+            ensure!(!are_retries || counts.iter().all(|it| it[0] == 0), "a retry has spent a leaf");
+            let count: usize = counts.as_flattened().iter().sum();
+            let rate =
+                count as f64 / (duration + Instant::now().duration_since(deadline)).as_secs_f64();
             let latencies = latencies.await??;
             let [p50, p99] =
                 [50, 99].map(|it| latencies[latencies.len() * it / 100].as_secs_f64() * 1e3);
-            println!("{name}: {rate:.0} retries/s; quiet team p50 {p50:.1} ms, p99 {p99:.1} ms");
+            println!("{name}: {rate:.0}/s; quiet team p50 {p50:.1} ms, p99 {p99:.1} ms");
             anyhow::Ok(())
         })
     };
     measure_row("warm-up", &[])?;
     measure_row("no-retries", &[])?;
-    run_with_cold_files(&cluster, "archive-", || measure_row("cold-retries", &numbers))?
+    run_with_cold_files(&cluster, "archive-", || measure_row("cold-retries", &numbers))??;
+    // The signer and the disk have other costs than the index, which the same load of new requests shows.
+    let new_numbers = Vec::from_iter(numbers.iter().map(|it| it + numbers.len() + LATER_COUNT));
+    measure_row("new-requests", &new_numbers)
 }
 
 /// Creates a key and a team with `name`, and returns the team's client for one signer.
@@ -82,13 +92,13 @@ fn create_team(cluster: &Cluster, name: &str, signer_index: usize) -> Result<Cli
     Ok(Client::new(config)?)
 }
 
-/// Returns the count of signatures. With a `deadline`, each must be that of a retry.
+/// Returns the counts of new signatures and of retries.
 async fn sign_numbers(
     client: &Client,
     numbers: &[usize],
     deadline: Option<Instant>,
-) -> Result<usize> {
-    let mut count = 0;
+) -> Result<[usize; 2]> {
+    let mut counts = [0; 2];
     for numbers in
         numbers.chunks(BATCH_LEN).take_while(|_| deadline.is_none_or(|it| Instant::now() < it))
     {
@@ -96,11 +106,10 @@ async fn sign_numbers(
         let requests =
             Vec::from_iter(messages.map(|message| BatchRequest { request_id: None, message }));
         for signature in client.sign_batch("busy", &requests).await? {
-            ensure!(signature?.replayed || deadline.is_none(), "a retry has spent a leaf");
-            count += 1;
+            counts[usize::from(signature?.replayed)] += 1;
         }
     }
-    Ok(count)
+    Ok(counts)
 }
 
 /// Returns the sorted latencies of an open loop, each from its scheduled time.
