@@ -131,7 +131,25 @@ impl Fixture {
     }
 
     /// Sends one request to one signer with curl and the admin token.
+    ///
+    /// A signer resends a request that the ledger answers late, and then turns a refusal into a 503 with an
+    /// unknown outcome. Only that reply is retried.
     pub fn post_message(
+        &self,
+        signer_index: usize,
+        key: &str,
+        request_id: &str,
+        message: &[u8],
+    ) -> Reply {
+        wait_until("the reply has a known outcome", || {
+            let reply = self.post_message_once(signer_index, key, request_id, message);
+            let is_resent = reply.status == 503
+                && String::from_utf8_lossy(&reply.body).contains("was resent to the ledger");
+            (!is_resent).then_some(reply)
+        })
+    }
+
+    fn post_message_once(
         &self,
         signer_index: usize,
         key: &str,
