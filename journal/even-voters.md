@@ -50,3 +50,19 @@ Heartbeats and acknowledgements stay direct, so the commit rule and the failure 
 
 Merging equal appends after they were created was rejected on paper. Each stream has its own window, so under load their appends differ, exactly when the link is full. Instead the receiver's stream follows the forwarder's.
 The pair ends if either is silent, rejects an append, or lags the other by an election timeout. The receiver then keeps its own stream for ten timeouts.
+
+## Results
+
+In the simulator, with round trips of 65, 80 and 140 ms, the slowest read through the log takes 74, 74 and 90 ms in the three regions with six replicas, and 74, 74 and 89 ms with three.
+Each remote region gets the same bytes from the leader as the single follower beside it, within 10%.
+
+On real processes, six replicas had six PostgreSQL stores, and each process its own network namespace, with 70 ms between regions. The binary was a test build, on a 32-core machine with a load of about 70.
+The time runs from the end of the fault to the first new signature, over three runs. No run needed an operator. A temporary script took these times; `six_replicas.rs` tests the same faults without a clock.
+
+| fault | signing resumed after |
+|---|---|
+| A store is down, and another region's replica restarts | 0.2 to 0.3 s |
+| A region is down, and each other replica restarts in turn | 0.9 to 1.3 s |
+| A region is down, and a replica pauses for 15 s | 1.3 to 1.9 s |
+| A region is down, and a replica's clock is 30 s ahead for 3 s | 1.2 to 1.8 s |
+| A store is emptied, and all replicas restart | 1.1 to 2.0 s |

@@ -96,8 +96,9 @@ pub fn assess_tolerance(
 
 impl Layout {
     fn assess_faults(&self) -> FaultTolerance {
-        let without_store =
-            Vec::from_iter(self.usable_store_ids.iter().map(|id| self.remove_store(*id)));
+        // With the present layout, the list is not empty even if no store is usable.
+        let without_store = self.usable_store_ids.iter().map(|id| self.remove_store(*id));
+        let without_store = Vec::from_iter(without_store.chain([self.clone()]));
         let without_region =
             Vec::from_iter(self.replicas.iter().map(|replica| self.remove_region(replica.slot)));
         let has_regions =
@@ -230,6 +231,8 @@ mod tests {
         let six = create_layout("012345", "aabbcc").remove_region(Slot(0)).assess_faults();
         assert_eq!(six.survived, [ReplicaRestart, StoreRollback, RegionRollback, MemoryRevert]);
         let three = create_layout("012", "");
+        let without_stores = Layout { usable_store_ids: BTreeSet::new(), ..three.clone() };
+        assert!(without_stores.assess_faults().not_survived.contains(&StoreLoss));
         let without_replica = three.stop_replicas(|slot| slot == Slot(0)).assess_faults();
         assert_eq!(without_replica.survived, [ReplicaRestart, StoreRollback]);
         assert_eq!(
