@@ -42,6 +42,17 @@ pub(super) fn check_headers(headers: &HeaderMap) -> ApiResult<()> {
     Ok(())
 }
 
+/// Returns the `operation` label of a path under `/v1`.
+pub(super) fn classify_path(path: &str) -> Option<&'static str> {
+    let key_route =
+        path.strip_prefix("/v1/")?.strip_prefix("keys/").and_then(|rest| rest.split_once('/'));
+    Some(match key_route {
+        Some((_, "sign")) => "sign",
+        Some((_, "sign-batch")) => "sign_batch",
+        _ => "admin",
+    })
+}
+
 pub(super) fn find_bearer_token(headers: &HeaderMap) -> Option<&str> {
     find_token(headers, "Bearer").or_else(|| find_token(headers, OPERATION_SCHEME))
 }

@@ -3,15 +3,30 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 
+use std::sync::LazyLock;
+use std::time::Duration;
+
 use axum::Json;
 use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use leafsign_protocol::http::Problem;
+use leafsign_protocol::limits::ATTEMPT_TIMEOUT;
 use leafsign_protocol::{ErrorCode, Refusal, redact_secrets};
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 
+use crate::core::create_overload_problem;
+
 pub(super) const PROBLEM_JSON: &str = "application/problem+json";
+/// How long a refusal for overload is held. A client without backoff would otherwise retry as fast
+/// as the signer can refuse.
+pub(super) const REFUSAL_DELAY: Duration = ATTEMPT_TIMEOUT.checked_div(2).unwrap();
+
+/// The problem of such a refusal.
+pub(super) static REFUSAL_BODY: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    serde_json::to_vec(&create_overload_problem()).expect("a problem has a JSON encoding")
+});
+
 /// Parsers quote the input in their errors, and the input can be megabytes long.
 const MAX_CAUSE_CHAR_COUNT: usize = 500;
 

@@ -7,7 +7,6 @@
 
 use std::collections::VecDeque;
 use std::pin::Pin;
-use std::sync::LazyLock;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -18,9 +17,8 @@ use h2::server::SendResponse;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::account::{Charge, ReplyBuffer};
-use super::problem::PROBLEM_JSON;
-use super::requests::{Connection, REFUSAL_DELAY};
-use crate::core::create_overload_problem;
+use super::problem::{PROBLEM_JSON, REFUSAL_BODY, REFUSAL_DELAY};
+use super::requests::Connection;
 use crate::metered_socket::is_reading_limited;
 
 const BATCH_INTERVAL: Duration = REFUSAL_DELAY.checked_div(10).unwrap();
@@ -28,10 +26,6 @@ const BATCH_INTERVAL: Duration = REFUSAL_DELAY.checked_div(10).unwrap();
 const MIN_SHEDDING_COUNT: usize = 4;
 /// The memory of a stream whose head and body were dropped.
 const STREAM_BYTES: u64 = 512;
-
-pub(super) static REFUSAL_BODY: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    serde_json::to_vec(&create_overload_problem()).expect("a problem has a JSON encoding")
-});
 
 pub(super) struct RefusalQueue<'a> {
     connection: &'a Connection,

@@ -12,7 +12,7 @@ use axum::response::IntoResponse;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use http_body_util::BodyExt;
-use leafsign_protocol::limits::{ATTEMPT_TIMEOUT, check_name};
+use leafsign_protocol::limits::check_name;
 use leafsign_protocol::{ErrorCode, TokenHash};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -21,9 +21,9 @@ use tower_service::Service;
 use super::account::{Account, Charge, ReplyBuffer, STREAM_OVERHEAD_BYTES, TotalMemory};
 use super::api::Api;
 use super::extract::Caller;
-use super::headers::find_bearer_token;
+use super::headers::{classify_path, find_bearer_token};
 use super::linger::{LingeringBody, RequestBody};
-use super::problem::ApiError;
+use super::problem::{ApiError, REFUSAL_DELAY};
 use super::router::create_router;
 use super::shedding::Admission;
 use super::signatures::{SignCall, SignatureFormat};
@@ -35,9 +35,6 @@ const HEADER_OVERHEAD_BYTES: usize = 128;
 /// How long a refusal waits for the rest of its request's body. If it arrives during the upload,
 /// curl 7.88 can fail with a protocol error instead.
 const UNREAD_BODY_TIMEOUT: Duration = Duration::from_millis(100);
-/// How long a refusal for overload is held. A client without backoff would otherwise retry as fast
-/// as the signer can refuse.
-pub(super) const REFUSAL_DELAY: Duration = ATTEMPT_TIMEOUT.checked_div(2).unwrap();
 
 /// What all connections share.
 pub(super) struct Server {
@@ -206,15 +203,4 @@ fn get_head_len<B>(request: &Request<B>) -> u64 {
         headers.map(|(name, value)| name.as_str().len() + value.len() + HEADER_OVERHEAD_BYTES);
     let target_len = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
     (header_lens.sum::<usize>() + target_len) as u64
-}
-
-/// Returns the `operation` label of a path under `/v1`.
-pub(super) fn classify_path(path: &str) -> Option<&'static str> {
-    let key_route =
-        path.strip_prefix("/v1/")?.strip_prefix("keys/").and_then(|rest| rest.split_once('/'));
-    Some(match key_route {
-        Some((_, "sign")) => "sign",
-        Some((_, "sign-batch")) => "sign_batch",
-        _ => "admin",
-    })
 }

@@ -7,9 +7,8 @@ use bytes::{Buf, BytesMut};
 use tokio::io::ReadBuf;
 use tokio::time::Instant;
 
-use super::super::problem::PROBLEM_JSON;
-use super::super::refusals::REFUSAL_BODY;
-use super::super::requests::{REFUSAL_DELAY, classify_path};
+use super::super::headers::classify_path;
+use super::super::problem::{PROBLEM_JSON, REFUSAL_BODY, REFUSAL_DELAY};
 use super::Mode;
 use super::frames::{
     ACK, DATA, END_HEADERS, END_STREAM, FrameHeader, FrameTracker, HEADER_LEN, HEADERS, MAX_VALUE,

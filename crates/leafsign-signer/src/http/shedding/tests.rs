@@ -12,9 +12,7 @@ use h2::client::{Builder, ResponseFuture, SendRequest};
 use tokio::io::{DuplexStream, duplex};
 use tokio::time::sleep;
 
-use super::super::problem::PROBLEM_JSON;
-use super::super::refusals::REFUSAL_BODY;
-use super::super::requests::REFUSAL_DELAY;
+use super::super::problem::{PROBLEM_JSON, REFUSAL_BODY, REFUSAL_DELAY};
 use super::*;
 
 const REPLY_LEN: usize = 3000;
