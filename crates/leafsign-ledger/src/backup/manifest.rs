@@ -9,7 +9,6 @@ use leafsign_protocol::{Appended, LogPosition, Mark, decode, encode};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::prefix::PrefixComparison;
 use crate::storage::{Result, StorageError, decode_document, encode_document};
 
 pub const RECORDS_PREFIX: &str = "archive-";
@@ -36,6 +35,14 @@ pub struct Generation {
     pub(super) placeholder_ranges: Appended<Vec<Range<u64>>>,
     /// `None` until the ledger has logged the hashes of an unanchored prefix.
     pub(super) prefix_comparison: Appended<Option<PrefixComparison>>,
+}
+
+/// The comparison of the unanchored prefix with its logged hashes. Only a new anchor needs another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PrefixComparison {
+    pub(super) digest: [u8; 32],
+    /// Whole records that cover every block that lacks its hash, in order.
+    pub(super) differing_ranges: Vec<Range<u64>>,
 }
 
 /// An object with a range of the archive's bytes, within one segment.

@@ -25,13 +25,13 @@ use leafsign_protocol::operator::Checkpoint;
 use leafsign_protocol::{Appended, Mark};
 
 use self::checkpoint::{decode_checkpoint, encode_checkpoint};
+use self::manifest::PrefixComparison;
 use self::manifest::{
     CHECKPOINT_PREFIX, MANIFEST_PREFIX, compute_hash, is_own_name, matches_name, parse_number,
 };
 pub use self::manifest::{Generation, Piece};
 use self::placeholders::add_placeholder_ranges;
 pub use self::prefix::LoggedPrefix;
-use self::prefix::PrefixComparison;
 pub use self::restore::Verification;
 pub use self::scrub::{Damage, ScrubPass};
 pub use self::store::{BackupStore, DirectoryStore};

@@ -4,9 +4,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
-use super::manifest::compute_hash;
+use super::manifest::{PrefixComparison, compute_hash};
 use super::{Backup, Result};
 use crate::state::LedgerState;
 use crate::storage::{
@@ -24,14 +22,6 @@ pub struct LoggedPrefix {
     /// The [`BlockHashes::get_digest`] of the prefix.
     pub digest: [u8; 32],
     pub is_accepted: bool,
-}
-
-/// The result of a comparison. A manifest holds it, so that only a new anchor needs another.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PrefixComparison {
-    digest: [u8; 32],
-    /// Whole records that cover every block that lacks its hash, in order.
-    differing_ranges: Vec<Range<u64>>,
 }
 
 pub struct PrefixHasher {

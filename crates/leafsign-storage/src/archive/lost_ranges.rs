@@ -7,14 +7,8 @@ use rangemap::RangeSet;
 
 use super::ArchiveReader;
 use super::record::Record;
+use super::segments::LostRanges;
 use crate::Result;
-
-#[derive(Default)]
-pub struct LostRanges {
-    ranges: Arc<RangeSet<u64>>,
-    /// The repair count and the candidates that `ranges` was computed from.
-    inputs: (u64, RangeSet<u64>),
-}
 
 impl ArchiveReader {
     /// Returns the placeholders that the last [`Self::scrub`] knew, with adjacent ones joined. Does no I/O.

@@ -14,7 +14,6 @@ use rangemap::RangeSet;
 use super::block_copies::BlockCopies;
 use super::block_hashes::{self, InstalledHashes};
 use super::frame::{Frame, FrameError, HEADER_LEN, get_frame_len};
-use super::lost_ranges::LostRanges;
 use super::record::{
     Record, describe_damage, has_placeholder, parse_records_at, verify_received_records,
 };
@@ -61,6 +60,14 @@ pub struct Segments {
     installed_hashes: RwLock<Option<InstalledHashes>>,
     pub damaged_copies: Mutex<BlockCopies>,
     pub lost_ranges: Mutex<LostRanges>,
+}
+
+/// The ranges that hold only placeholders.
+#[derive(Default)]
+pub struct LostRanges {
+    pub ranges: Arc<RangeSet<u64>>,
+    /// The repair count and the candidates that `ranges` was computed from.
+    pub inputs: (u64, RangeSet<u64>),
 }
 
 #[derive(Default)]
