@@ -31,3 +31,25 @@ Goodput was 21% with it. Four faults kept requests from reaching it, or wasted t
 | Every job has a new token, which is unknown until its first answer. Unknown tokens were never refused early, and starved in their few groups. | 3,430 requests in the ledger stage's queue during overload | A login makes its token known, and an unknown token with a backlog is refused. |
 
 The last step took the signer's CPU time per signature under overload from 346 to 225 µs, against 205 without overload, and the timeouts from 62,674 to 13,834 in 7 s. These are single runs on a busy machine.
+
+## Against 0.4.0
+
+Three alternating runs of 6 s on an idle Zen 3 machine; [signer-roofline.md](signer-roofline.md) has the method. Goodput is relative to each version's own saturated rate.
+Release 0.4.0 built trees meanwhile and the new version did not, so the new one was offered about 40% more attempts.
+
+| | 0.4.0 | now |
+|---|---|---|
+| Goodput at three times the capacity | 47%, 41%, 53% | 81%, 70%, 80% |
+| At five times | 39%, 30%, 24% | 73%, 64%, 61% |
+| Timeouts among the failed attempts, at three times | 39%, 55%, 55% | 5%, 4%, 5% |
+| At five times | 87%, 87%, 94% | 2%, 10%, 11% |
+| p99 in the third second after three times the capacity, ms | 1,778, 1,696, 360 | 47, 70, 48 |
+| After five times | 705, 762, 1,393 | 73, 22, 145 |
+
+The generator itself fell up to 390 ms behind against 0.4.0, and at most 18 ms against the new version, so 0.4.0's figures may be too low.
+
+**90% is missed.** A profile at five times the capacity, on the busy Intel host, has 67% in signing, 6% in reading and filtering (TLS and the kernel included), and 19% in the rest of the connections' work, against 12% without overload.
+So refusals are no longer the main cost. What remains is presumably the admitted requests that are refused later, and the logins, which continue at the offered rate.
+The first 1.35 s are a fifth of these runs, and in them a signer still treats the overload as a burst. Longer runs were not made.
+
+**Not covered:** HTTP/1.1, `sign-batch`, and clients that keep the default connection window of 64 KiB, which leaves the filter no bytes for a 503's body. Overload with new connections was not measured again.

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
-
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -18,6 +17,7 @@ use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 use crate::core::create_overload_problem;
 
 pub(super) const PROBLEM_JSON: &str = "application/problem+json";
+
 /// How long a refusal for overload is held. A client without backoff would otherwise retry as fast
 /// as the signer can refuse.
 pub(super) const REFUSAL_DELAY: Duration = ATTEMPT_TIMEOUT.checked_div(2).unwrap();

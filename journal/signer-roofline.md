@@ -1,0 +1,45 @@
+# The signer against its roofline, with built trees
+
+**Problem.** On a Zen 5, a signer with built trees took about 160 µs per signature, of which hashing needs 67. The aims were three times the rate of 0.4.0 per core, twice its rate with one connection per request, and half its CPU time at 200/s.
+**All three are missed** on the two machines that were available, where hashing is more than twice as slow. Building trees in advance is the only gain; no change to the request path gained anything measurable.
+
+## Method
+
+`signer-run` on an idle 32-core Zen 3 VM without AVX-512, in three alternating runs of 6 s, with one key and real requests. Up to three clusters ran at once, on different cores.
+A temporary patch made the ledger build the trees before the loads, since `--prebuilt-leaves` did not exist yet. The measured build also had the two attempts below, which were then dropped; its row for new connections is without the first.
+The host took CPU time from the third run of 0.4.0. A leaf took 167 to 253 µs in the short samples before each load, mostly about 175.
+
+| µs of CPU time per signature | 0.4.0, without building | 0.4.0, with one leaf built per signature | now, with built trees |
+|---|---|---|---|
+| Saturated | 232, 228, 335 | 410, 397, 506 | 243, 242, 236 |
+| Batches of 100 | 243, 232, 334 | 411, 402, 584 | 246, 234, 214 |
+| One request per connection | 657, 657, 660 | 841, 873, 856 | 564, 594, 667 |
+| 200/s | 548, 517, 633 | 727, 693, 886 | 572, 605, 568 |
+| The three replicas at 200/s | 3,877, 3,758, 4,636 | | 3,986, 4,168, 4,154 |
+| An idle replica, percent of a core | 2.87, 2.87, 3.61 | | 3.29, 3.17, 3.23 |
+
+The second column adds a leaf's time to the first. By it, a saturated core serves 1.7 times as much as in 0.4.0, at 72% of the roofline, and 1.4 times with new connections.
+A signer without any overhead would reach 2.3 times on this machine. The idle replica takes about 12% more than in 0.4.0's undisturbed runs; the cause is unknown.
+
+## Where the time goes
+
+Profiles with call graphs, on a busy Intel Xeon with AVX-512, where a leaf takes 153 µs:
+
+| share | saturated, 193 µs | one request per connection | 200/s, 433 µs |
+|---|---|---|---|
+| Signing and verifying | 83% | 39% | over 40% |
+| The TLS handshake | | 34%: X25519 11%, ECDSA 6%, ML-KEM 4% | |
+| HTTP/2, TLS records, sockets and the handler | 12% | 19% | |
+| The core, the links and logins | 5% | 8% | |
+
+At 200/s no function outside the hash kernels exceeds 2.4%, and a thread is scheduled twice per signature: for the request, and for the ledger's answer.
+A redesign of the threads or of the HTTP path could therefore gain at most a sixth at saturation here, and none was made. On a Zen 5 that share is larger, and was not profiled.
+
+## Attempts that were dropped
+
+| attempt | result |
+|---|---|
+| While handshakes queue up, the pool's threads answer the hellos (`LazyConfigAcceptor`, then `into_stream` in a closure). Only the runtime's half of the cores can run them otherwise. | 2,700, 3,034 and 2,991/s against 2,956, 2,794 and 2,577: inside the noise. The signer used 1.67 to 1.72 cores either way, so the generator may have been the limit. |
+| The replica's loop, log writer and applier wait on the standard library's channels. Crossbeam's yield the core several times before they block. | On the busy host, an idle replica was scheduled 510 to 620 times a second instead of 960 to 1,010. Its CPU time did not change, nor did that at 200/s. |
+
+An idle replica's wake-ups follow the heartbeat of 20 ms, which the failover time needs, and the links' delayed acknowledgements. Neither was changed.
