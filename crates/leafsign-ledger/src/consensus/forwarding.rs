@@ -5,67 +5,14 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use leafsign_protocol::{Ballot, Mark, Priority, Slot};
-use serde::{Deserialize, Serialize};
+use leafsign_protocol::{Priority, Slot};
 
 use super::replication::Follower;
+use super::routes::{Forwarding, Route, SharedAppend};
 use super::{Message, Output, Raft};
 
 /// After a failure, a follower keeps its own stream for this many election timeouts.
 const RETRY_TIMEOUT_COUNT: u32 = 10;
-
-/// The fields of [`Message::Append`], for the forwarder and for `receivers`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SharedAppend {
-    pub ballot: Ballot,
-    pub stream: u64,
-    pub previous: Option<Mark>,
-    pub entries: Vec<Bytes>,
-    pub unmarked_count: u64,
-    /// With the number of each one's stream.
-    pub receivers: Vec<(Slot, u64)>,
-}
-
-/// How the leader's appends reach one follower.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Route {
-    Direct { retry_at: Duration },
-    Forwarded(Forwarding),
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Forwarding {
-    forwarder: Slot,
-    /// Those of the forwarder and the receiver. A restart of either shows a gap.
-    streams: [u64; 2],
-    /// Both must have this many entries by this time, since one of them had them a timeout earlier.
-    goal: (u64, Duration),
-}
-
-impl Route {
-    pub fn find_forwarder(&self) -> Option<Slot> {
-        match self {
-            Self::Direct { .. } => None,
-            Self::Forwarded(forwarding) => Some(forwarding.forwarder),
-        }
-    }
-}
-
-impl SharedAppend {
-    /// Returns a plain append if there is no receiver.
-    pub(super) fn into_message(self) -> Message {
-        match self.receivers.is_empty() {
-            true => self.into_append(),
-            false => Message::SharedAppend(Box::new(self)),
-        }
-    }
-
-    fn into_append(self) -> Message {
-        let Self { ballot, stream, previous, entries, unmarked_count, .. } = self;
-        Message::Append { ballot, stream, previous, entries, unmarked_count }
-    }
-}
 
 impl Raft {
     /// Returns the slot whose link carries this leader's appends for `slot`.

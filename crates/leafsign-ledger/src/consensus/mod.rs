@@ -26,6 +26,7 @@ mod members;
 mod proxy;
 mod regions;
 mod replication;
+mod routes;
 #[cfg(test)]
 mod tests;
 mod ties;
@@ -41,7 +42,6 @@ use self::acknowledgements::Acknowledgements;
 pub use self::confirmation::{Confirmation, is_confirmed_quorum};
 use self::election::{Election, ReceivedVote};
 pub use self::entry::Entry;
-use self::forwarding::SharedAppend;
 pub use self::incarnation::Incarnation;
 use self::incarnation::OwnIncarnation;
 pub use self::log::Log;
@@ -49,6 +49,7 @@ use self::mark_limit::MarkLimit;
 pub use self::members::Members;
 pub use self::regions::Regions;
 use self::replication::Replication;
+use self::routes::SharedAppend;
 pub use crate::quorum::is_majority;
 use crate::reservations::{HeadUpdate, StoredHead};
 

@@ -10,7 +10,7 @@ use leafsign_flow::{DelayWindow, Permit};
 use leafsign_protocol::{Ballot, Mark, Priority, ReplicaId, Slot, SlotSet};
 
 use super::election::get_next_ballot;
-use super::forwarding::{Route, SharedAppend};
+use super::routes::{Route, SharedAppend};
 use super::{Entry, Members, Message, Output, Raft};
 
 /// Bytes of entries in one append, unless a single entry is larger.

@@ -455,7 +455,7 @@ impl Applier {
                 Some(self.read_archive(caller, &checkpoint, range)?)
             }
             Read::Prefix { generation, task } => Some(self.start_prefix_task(generation, *task)?),
-            Read::PublicKey(query) => Some(self.read_public_key(&query)),
+            Read::PublicKey(query) => Some(query.create_reply_job(&self.state)),
             Read::SaveTailIndex => self.save_tail_index(),
             Read::Status { recipient, status } => Some(self.describe_replica(recipient, status)),
         })

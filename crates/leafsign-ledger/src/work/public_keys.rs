@@ -4,8 +4,8 @@ use leafsign_protocol::TokenHash;
 use leafsign_protocol::admin::PublicKeyInfo;
 use leafsign_protocol::signer::ReplicaMessage;
 
-use super::applier::Applier;
 use super::jobs::{Job, JobOutput, JobQueueKind, Waiter};
+use crate::state::LedgerState;
 
 #[derive(Clone, Debug)]
 pub struct PublicKeyQuery {
@@ -16,19 +16,17 @@ pub struct PublicKeyQuery {
     pub wall_time_ms: u64,
 }
 
-impl Applier {
-    pub(super) fn read_public_key(&self, query: &PublicKeyQuery) -> Job {
-        let (Waiter { connection: to, sequence }, key) =
-            (query.waiter, self.find_public_key(query));
+impl PublicKeyQuery {
+    pub(super) fn create_reply_job(&self, state: &LedgerState) -> Job {
+        let (Waiter { connection: to, sequence }, key) = (self.waiter, self.find_public_key(state));
         let message = Box::new(ReplicaMessage::PublicKey { sequence, key });
         Job::new(JobQueueKind::Describe, move |_| Ok(JobOutput::TreeData { to, message }))
     }
 
-    fn find_public_key(&self, query: &PublicKeyQuery) -> Option<PublicKeyInfo> {
-        let token = self.state.authenticate(&query.token_hash).ok()?;
-        token.expires_at_ms.is_none_or(|expiry_ms| query.wall_time_ms < expiry_ms).then_some(())?;
-        let key =
-            self.state.get_key(self.state.find_granted_key(token.team_id, &query.key_name).ok()?);
+    fn find_public_key(&self, state: &LedgerState) -> Option<PublicKeyInfo> {
+        let token = state.authenticate(&self.token_hash).ok()?;
+        token.expires_at_ms.is_none_or(|expiry_ms| self.wall_time_ms < expiry_ms).then_some(())?;
+        let key = state.get_key(state.find_granted_key(token.team_id, &self.key_name).ok()?);
         Some(PublicKeyInfo {
             public_key: key.identity.public_key.to_vec(),
             profile: key.policy.profile,
