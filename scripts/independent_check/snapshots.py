@@ -25,6 +25,7 @@ from workload import KEYS, Workload
 
 # How long the copies run before the check looks for one that serves.
 OVERLAP_S = 3
+UNCONFIRMED_SEAL = "nothing shows that its store was not rolled back"
 FLOOD_KEY = "flood"
 FLOOD_BATCH_COUNT = 20
 # Trees that an emulated CPU builds in about a second.
@@ -208,12 +209,31 @@ class Snapshots:
             self.recover_unless_signing(snapshot)
         else:
             original.connect_stores()
-            wait_until("signature from either copy", lambda: original.is_signing() or resumed.is_signing())
-            self.switch_site(resumed if resumed.is_signing() else original)
-            self.spare.sandbox.close()
+            self.keep_one_copy(trial)
         self.serving.cluster.wait_until_ready()
         self.restores.workload.wait_until_signing()
         self.restores.workload.client.sample_status(self.restores.workload.client.choose_signer(), FLOOD_KEY)
+
+    def keep_one_copy(self, trial: Trial) -> None:
+        """One copy must sign by itself, unless each has written its fork to a store that the other did not reach."""
+        sites = [self.spare, self.serving]
+        try:
+            wait_until("signature from either copy", lambda: any(site.is_signing() for site in sites))
+        except TimeoutError:
+            # To one copy, that looks like a commit of the other and the rollback of one store (H10).
+            first_stores, second_stores = map(set, trial.reachable_stores)
+            statuses = [site.cluster.run_operator_command(None, "cluster", "status").stdout for site in sites]
+            waiting_sites = [site for site, status in zip(sites, statuses, strict=True) if UNCONFIRMED_SEAL in status]
+            is_split = first_stores - second_stores and second_stores - first_stores
+            if not (is_split and waiting_sites and all(status.startswith("sealed") for status in statuses)):
+                raise
+            print(f"both copies are sealed after `{trial}`; one must resume by `--nothing-lost`")
+            self.switch_site(waiting_sites[0])
+            self.spare.sandbox.close()
+            self.serving.cluster.run_operator_command(0, "recover", "--nothing-lost")
+        else:
+            self.switch_site(sites[0] if sites[0].is_signing() else sites[1])
+            self.spare.sandbox.close()
 
     def revert_some_nodes(self, guest: QemuGuest, paused_before: str, paused_after: str) -> None:
         """The reverted nodes first reach only nodes that missed the lost history, or none."""
