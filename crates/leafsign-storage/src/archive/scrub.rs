@@ -209,6 +209,9 @@ impl ArchiveReader {
         }
         segments.sync()?;
         segments.remove_suspects(offset..end);
+        // A copy that ends inside the span at `offset` may not have repaired it.
+        self.catalog.checksums.clear_cache();
+        self.catalog.checksums.find_mismatch(offset..offset + 1)?;
         // The damage may continue.
         segments.add_suspect(end);
         self.catalog.record_repair();

@@ -618,3 +618,16 @@ fn search_for_unanchored_blobs_fails_no_read_in_an_anchored_run() {
     }
     assert_eq!(Vec::from_iter(reader.list_damage().unwrap()), [first_offset]);
 }
+
+/// Otherwise each such copy would look like a repair, and the span would never count as lost.
+#[test]
+fn keeps_reporting_a_span_after_a_copy_that_ends_before_its_misplaced_record() {
+    let fixture = Fixture::new(None, 0);
+    let reader = open_archive(&fixture.disk, fixture.len).unwrap().create_reader();
+    scrub_once(&reader);
+    let offset = *reader.list_damage().unwrap().first().unwrap();
+    reader.repair(offset, &fixture.peer.read_raw(offset, fixture.len, 0).unwrap()).unwrap();
+    assert!(reader.list_damage().unwrap().contains(&offset));
+    reader.discard_span_checksum(offset).unwrap();
+    assert!(!reader.list_damage().unwrap().contains(&offset));
+}
