@@ -119,7 +119,7 @@ impl Applier {
         tree_id: TreeId,
         leaf_index: TreeLeafIndex,
     ) -> Option<Job> {
-        self.create_tree_job(JobQueueKind::Hash, tree_id, move |tree, context| {
+        let job = self.create_tree_job(JobQueueKind::Hash, tree_id, move |tree, context| {
             let params = tree.key.params.bottom();
             if u64::from(leaf_index) >= params.leaf_count() {
                 return Ok(JobOutput::None);
@@ -128,7 +128,8 @@ impl Applier {
             tracing::error!(?tree_id, leaf_index, ?faulty_leaves, "a signer disputes a leaf");
             let subtree_index = leaf_index >> params.subtree_height();
             Ok(JobOutput::LeafChecked { to, tree_id, subtree_index, faulty_leaves })
-        })
+        });
+        Some(job?.report_damage_as(JobOutput::TreeReadFailed(tree_id)))
     }
 
     /// Signs the roots of those trees whose slices and ceiling the stores have accepted (I5, S1).

@@ -238,25 +238,47 @@ fn answers_every_retry_after_random_losses_of_blobs() {
     }
 }
 
+/// Signs one request in a faulty tree, and then damages that tree's leaf hashes on every replica.
+fn lose_faulty_leaf_hashes(world: &mut World) -> Outcome {
+    choose_home(world, 0)?;
+    world.inject_fault(Fault::CorruptTreeJobs { percent: 100 });
+    let (key_offset, mut tree_count) = (world.get_archive_len(Slot(0)), 0);
+    sign_with_new_key(world, TREE_LEN + 1)?;
+    world.inject_fault(Fault::CorruptTreeJobs { percent: 0 });
+    let is_second_tree = |offset, kind| {
+        let is_tree = offset >= key_offset && kind == Leaves as u8;
+        tree_count += usize::from(is_tree);
+        is_tree && tree_count == 2
+    };
+    world.damage_selected_blobs(&world.list_slots(), is_second_tree).unwrap();
+    Ok(())
+}
+
 /// The certificate has the faulty root, which the seed's leaf hashes do not give.
 #[test]
 fn skips_a_faulty_tree_whose_leaf_hashes_no_replica_has() {
     assert_passes(&create_checkpointing_settings(), |world| {
-        choose_home(world, 0)?;
-        world.inject_fault(Fault::CorruptTreeJobs { percent: 100 });
-        let (key_offset, mut tree_count) = (world.get_archive_len(Slot(0)), 0);
-        sign_with_new_key(world, TREE_LEN + 1)?;
-        world.inject_fault(Fault::CorruptTreeJobs { percent: 0 });
-        let is_second_tree = |offset, kind| {
-            let is_tree = offset >= key_offset && kind == Leaves as u8;
-            tree_count += usize::from(is_tree);
-            is_tree && tree_count == 2
-        };
-        world.damage_selected_blobs(&world.list_slots(), is_second_tree).unwrap();
+        lose_faulty_leaf_hashes(world)?;
         restart_signer(world)?;
         assert!(try_sign_with_key_within(world, KEY, 30_000)?, "no request was signed");
         let status = get_key_status(world, KEY)?;
         assert!(status.skipped_by_faulty_tree >= TREE_LEN as u64 / 2, "{status:?}");
+        Ok(())
+    });
+}
+
+/// The signer still has the hashes, and waits for a verdict on the first faulty leaf.
+#[test]
+fn skips_a_faulty_tree_whose_disputed_leaf_no_replica_can_judge() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        lose_faulty_leaf_hashes(world)?;
+        world.run_for(OBSERVATION_MS)?;
+        let start_ms = world.now_ms;
+        for _ in 0..TREE_LEN {
+            try_sign(world, 0, KEY, 10_000)?;
+        }
+        let duration_ms = world.now_ms - start_ms;
+        assert!(duration_ms < 20_000, "{TREE_LEN} requests took {duration_ms} ms");
         Ok(())
     });
 }
