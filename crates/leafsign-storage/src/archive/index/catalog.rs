@@ -132,7 +132,11 @@ impl Catalog {
             self.tail_writer.remove_file(&*self.segments.file_system)?;
         }
         let runs = Vec::from_iter(
-            Run::open_all(&self.segments, &self.tail_writer)?.into_iter().map(Arc::new),
+            Run::open_all(&self.segments, |run, range| {
+                self.tail_writer.save_run(&*self.segments.file_system, run, range)
+            })?
+            .into_iter()
+            .map(Arc::new),
         );
         let hash_key = runs.first().map_or(options.hash_seed, |run| run.footer.hash_key);
         let checkpoint_lens = [self.segments.get_flushed_len(); 2];

@@ -12,7 +12,6 @@ use super::Placeholder;
 use super::filter::{Filter, FilterBuffer};
 use super::run_file::RunFile;
 use super::table::{TableCursor, TableLayout};
-use super::tail::TailWriter;
 use super::terms::{Entry, TABLE_COUNT, Table};
 use crate::archive::segments::Segments;
 use crate::{FileSystem, Result, StorageError, get_final_name};
@@ -72,8 +71,11 @@ impl Run {
     /// Returns the longest runs that index a prefix of `segments`, and durably removes all other
     /// index files: they must be gone before other records take their offsets.
     ///
-    /// `tail_writer` gets the first part of a run that ends beyond the archive.
-    pub fn open_all(segments: &Segments, tail_writer: &TailWriter) -> Result<Vec<Self>> {
+    /// Before that, `save_cut_run` gets a run that ends beyond the archive, and the range of it to keep.
+    pub fn open_all(
+        segments: &Segments,
+        save_cut_run: impl FnOnce(&Self, Range<u64>) -> Result<()>,
+    ) -> Result<Vec<Self>> {
         let file_system = &*segments.file_system;
         let (mut runs, mut cut_run) = (Vec::<Self>::new(), None);
         let len = segments.get_flushed_len();
@@ -97,7 +99,7 @@ impl Run {
         let start =
             indexed_len.max(len.saturating_sub(MAX_SAVED_SEGMENT_COUNT * segments.segment_len));
         if let Some(run) = cut_run.filter(|_| start < len) {
-            match tail_writer.save_run(file_system, &run, start..len) {
+            match save_cut_run(&run, start..len) {
                 Err(error) if error.is_corruption() => {
                     tracing::warn!(%error, "rebuilding an archive index")
                 }
