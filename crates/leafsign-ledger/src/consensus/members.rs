@@ -33,6 +33,11 @@ impl Members {
         self.voter_sets.iter().any(|voters| voters.len().is_multiple_of(2))
     }
 
+    /// Returns the slots that have a voter once a joint change is finished.
+    pub fn get_new_slots(&self) -> SlotSet {
+        self.voter_sets.last().into_iter().flatten().map(|id| id.slot).collect()
+    }
+
     pub fn is_joint(&self) -> bool {
         self.voter_sets.len() > 1
     }

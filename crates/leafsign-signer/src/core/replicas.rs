@@ -370,7 +370,10 @@ impl Replicas {
     }
 
     pub fn set_readiness(&mut self, slot: Slot, readiness: Readiness) {
-        self.replicas[usize::from(slot.0)].readiness = readiness;
+        // A link can reset before this signer has learned of its replica.
+        if let Some(replica) = self.replicas.get_mut(usize::from(slot.0)) {
+            replica.readiness = readiness;
+        }
         self.choose_home();
     }
 

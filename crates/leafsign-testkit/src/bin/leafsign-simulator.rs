@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::Parser;
 use leafsign_testkit::simulator::{
-    DEFAULT_SEED_TIMEOUT, SeedRunner, SimulationSummary, run_layout_seed, run_seed, start_log,
+    DEFAULT_SEED_TIMEOUT, SeedRunner, SimulationSummary, run_layout_seed, run_member_seed,
+    run_seed, start_log,
 };
 use tracing_subscriber::filter::Targets;
 
@@ -29,6 +30,9 @@ struct Args {
     /// Draw 1 to 7 replicas and stores, instead of the layouts of release 0.4.0.
     #[arg(long)]
     all_layouts: bool,
+    /// Add and remove replicas during the faults.
+    #[arg(long, conflicts_with = "all_layouts")]
+    member_changes: bool,
     /// Log to standard error with this filter, such as `warn,leafsign=debug`.
     #[arg(long)]
     log: Option<Targets>,
@@ -44,7 +48,11 @@ fn main() -> anyhow::Result<ExitCode> {
         let seed_timeout = Duration::from_secs(args.seed_timeout_seconds);
         let runner = SeedRunner { thread_count: args.threads.get(), seed_timeout };
         let seeds = args.first_seed..args.first_seed + args.seed_count;
-        let run_seed = if args.all_layouts { run_layout_seed } else { run_seed };
+        let run_seed = match (args.all_layouts, args.member_changes) {
+            (true, _) => run_layout_seed,
+            (_, true) => run_member_seed,
+            _ => run_seed,
+        };
         runner.run_seeds(seeds, run_seed, |seed, violation| {
             eprintln!("seed {seed} fails the check {:?}", violation.property)
         })

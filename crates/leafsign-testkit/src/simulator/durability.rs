@@ -41,11 +41,12 @@ impl World {
                 || read_last_mark(replica.disk.copy_synced(), &options)
                     .is_some_and(|last| self.checker.history.is_ancestor(mark, last))
         };
-        let disk_count = BTreeSet::from_iter(
+        let slots = BTreeSet::from_iter(
             self.replicas.values().filter(may_have_stored).map(|replica| replica.slot),
-        )
-        .len();
-        ensure(disk_count >= self.settings.get_majority_count(), Property::Durability, || {
+        );
+        let (disk_count, voter_slots) =
+            (slots.len(), self.checker.history.get_entry(mark).outline.voter_slots);
+        ensure(voter_slots.has_majority(slots), Property::Durability, || {
             format!(
                 "a binding at {} was answered while {disk_count} disks had synced it",
                 mark.position

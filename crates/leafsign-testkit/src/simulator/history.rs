@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use leafsign_ledger::consensus;
 use leafsign_ledger::state::{AdminEvent, Batch, Decision, EpochCause};
-use leafsign_protocol::{Epoch, Mark, SessionId};
+use leafsign_protocol::{Epoch, Mark, SessionId, SlotSet};
 
 pub struct Entry {
     pub parent: Option<Mark>,
@@ -31,6 +31,8 @@ pub struct Outline {
     pub last_restore: Option<Epoch>,
     pub cold_start_count: u32,
     pub cluster_version: u32,
+    /// In a joint change, the new ones. Every commit needs a majority of them.
+    pub voter_slots: SlotSet,
     session_count: u64,
     is_sealed: bool,
 }
@@ -65,6 +67,8 @@ impl History {
         });
         let mut outline =
             parent.map(|parent| self.get_entry(parent).outline.clone()).unwrap_or_default();
+        outline.voter_slots =
+            entry.members.as_ref().map_or(outline.voter_slots, |it| it.get_new_slots());
         let batch =
             Batch::decode(entry.get_payload(), u32::MAX).expect("a leader logs valid batches");
         let Batch { version, mut decisions, .. } = batch.unwrap_or_default();

@@ -10,6 +10,7 @@
 //! | `replica`, `workers`, `signer`, `store`, `network`, `clock` | the machines and their links |
 //! | `call`, `workload`, `client_state`, `operator_state`, `fault_kinds`, `snapshot` | the other state that `World` holds |
 //! | `client`, `operator`, `store_operator`, `generations` | what the retrying client and the operator do |
+//! | `members` | additions and removals of replicas |
 //! | `latency` | regions, and the latency of requests in simulated time |
 //! | `faults`, `copies`, `prefix`, `schedule` | each fault, and the random choice among them |
 //! | `checker`, `durability`, `progress`, `history` | the checks, and the history that they read |
@@ -30,6 +31,7 @@ mod faults;
 mod generations;
 mod history;
 mod latency;
+mod members;
 mod network;
 mod operator;
 mod operator_state;
@@ -61,6 +63,7 @@ pub use self::fault_kinds::{
     AlteredState, Copies, CopySource, Damage, Fault, RecordLoss, SecondCluster, StalledWorkers,
     Stop,
 };
+pub use self::members::run_member_seed;
 pub use self::network::{Cut, NodeId, Noise};
 pub use self::report::{Property, Report, SimulationSummary, Violation};
 pub use self::runner::{DEFAULT_SEED_TIMEOUT, SeedRunner};

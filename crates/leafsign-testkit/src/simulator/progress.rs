@@ -2,7 +2,7 @@
 
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::operator::ReplicaStatus;
-use leafsign_protocol::{ErrorCode, Mark};
+use leafsign_protocol::{ErrorCode, Mark, Slot};
 
 use super::call::{Answer, Request};
 use super::report::{Property, Violation, ensure};
@@ -170,15 +170,19 @@ impl World {
     }
 
     fn find_allowed_remedy(&self) -> Remedy {
-        let truths = self.replicas.values().map(|replica| replica.truth);
-        let voters = self
-            .replicas
-            .values()
-            .filter(|replica| !self.checker.stores.has_lost_head(replica.slot));
+        let slots = self.get_member_slots();
+        let members = self.replicas.values().filter(|replica| slots.contains(replica.slot));
+        let last_marks = || {
+            let marks = (0..).map(Slot).zip(self.checker.stores.list_last_marks());
+            marks.filter_map(|(slot, mark)| slots.contains(slot).then_some(mark))
+        };
+        let truths = members.clone().map(|replica| replica.truth);
+        let voters =
+            members.clone().filter(|replica| !self.checker.stores.has_lost_head(replica.slot));
         let intact_truths = voters
             .map(|replica| replica.truth)
             .filter(|truth| !(truth.may_be_ineligible || truth.is_corrupted || truth.is_altered));
-        let processes = self.replicas.values().filter_map(|replica| replica.process.as_ref());
+        let processes = members.clone().filter_map(|replica| replica.process.as_ref());
         let log_ends = processes
             .clone()
             .filter_map(|process| process.memory.replica.get_raft().get_log().get_last());
@@ -190,8 +194,7 @@ impl World {
         };
         // A copy of a replica has acknowledged entries that ended with it, and that may be committed.
         let passes_most_marks = |end: Mark| {
-            let marks = self.checker.stores.list_last_marks();
-            let passed = marks.filter(|mark| mark.is_none_or(|mark| passes_mark(end, mark)));
+            let passed = last_marks().filter(|mark| mark.is_none_or(|mark| passes_mark(end, mark)));
             passed.count() >= self.settings.get_majority_count()
         };
         let causes = self.checker.causes;
@@ -221,7 +224,7 @@ impl World {
             rafts.clone().any(|raft| !highest.get_log().get_members().is_promoted(raft.get_id()))
         });
         // No vote counts whose mark was lost with its replica's disk, and is in no other log (H4).
-        let mut marks = self.checker.stores.list_last_marks().zip(truths);
+        let mut marks = last_marks().zip(truths);
         let has_lost_mark = marks.any(|(mark, truth)| {
             mark.is_some_and(|mark| {
                 let logged_at_ms = self.checker.history.get_entry(mark).logged_at_ms;
@@ -231,7 +234,7 @@ impl World {
         });
         let lacks_vote = has_learner
             || has_lost_mark
-            || self.replicas.values().any(|it| self.checker.stores.has_lost_head(it.slot));
+            || members.clone().any(|it| self.checker.stores.has_lost_head(it.slot));
         match has_survivor && !(lacks_vote && self.is_awaiting_confirmation()) {
             true => Remedy::NoOperator,
             false => Remedy::NothingLost,

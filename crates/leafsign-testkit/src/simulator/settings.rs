@@ -6,7 +6,7 @@ use fastrand::Rng;
 use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_ledger::storage::{IndexOptions, StorageOptions};
 use leafsign_ledger::{Policy, ReplicaConfig, Timing};
-use leafsign_protocol::Slot;
+use leafsign_protocol::{Slot, SlotSet};
 use leafsign_signer::core::CoreConfig;
 
 use super::store::{KEY_ENCRYPTION_KEY, STORE_SETS, list_store_urls};
@@ -25,7 +25,10 @@ const SMALL_INDEX: IndexOptions = IndexOptions {
 
 #[derive(Clone, Debug)]
 pub struct Settings {
+    /// Of the machines. Each is a replica, unless `configured_slots` is set.
     pub replica_count: u8,
+    /// The replicas in the configuration of each new process, if they can change.
+    pub configured_slots: Option<SlotSet>,
     pub signer_count: usize,
     /// At the start.
     pub store_count: usize,
@@ -85,6 +88,7 @@ impl Settings {
     pub fn generate(rng: &mut Rng) -> Self {
         Self {
             replica_count: choose(rng, &[3, 3, 5]),
+            configured_slots: None,
             signer_count: rng.usize(1..=3),
             store_count: choose(rng, &[1, 3, 3]),
             first_version: match rng.u8(..8) {
@@ -124,7 +128,11 @@ impl Settings {
     }
 
     pub fn get_majority_count(&self) -> usize {
-        usize::from(self.replica_count / 2 + 1)
+        self.get_configured_slots().len() / 2 + 1
+    }
+
+    pub fn get_configured_slots(&self) -> SlotSet {
+        self.configured_slots.unwrap_or(SlotSet::from_count(self.replica_count))
     }
 
     /// Returns the largest error of a correct clock. Two correct clocks agree, latency included.
@@ -139,12 +147,13 @@ impl Settings {
         store_set: usize,
     ) -> ReplicaConfig {
         let mut config = ReplicaConfig::new(slot, self.replica_count, KEY_ENCRYPTION_KEY.clone());
+        config.slots = self.get_configured_slots().with_slot(slot);
         config.timing = self.timing;
         (config.policy, config.max_cluster_version) = (build.policy, build.max_cluster_version);
         config.reservation_stores = list_store_urls(store_set);
         config.reservation_stores.iter_mut().for_each(|url| url.push_str(build.credentials_query));
         let store_count = config.reservation_stores.len();
-        config.head_stores = (0..usize::from(self.replica_count))
+        config.head_stores = (0..config.slots.get_end())
             .map(|index| (index + build.head_store_offset) % store_count)
             .collect();
         // As `cluster init` does, for the layouts that release 0.4.0 does not run.
@@ -173,6 +182,7 @@ impl Settings {
             max_pause: Duration::from_millis(self.timing.max_pause_ms),
             max_clock_error: Duration::from_millis(self.timing.max_clock_error_ms),
             min_lease_len: self.min_lease_len,
+            slots: self.get_configured_slots(),
             ..CoreConfig::new(&format!("signer-{signer_index}"), self.replica_count, 1)
         }
     }

@@ -4,15 +4,15 @@ use std::sync::Arc;
 
 use leafsign_ledger::consensus::is_majority;
 use leafsign_ledger::reservations::{Content, ObjectName, Record, compute_store_ids};
+use leafsign_protocol::Appended;
 use leafsign_protocol::operator::{
     MoveOptions, OperatorError, OperatorRequest, ReplicaStatus, StoreState,
 };
-use leafsign_protocol::{Appended, Slot};
 
 use super::fault_kinds::Stop;
 use super::network::NodeId;
 use super::report::Violation;
-use super::settings::Build;
+use super::settings::{Build, Settings};
 use super::store::{STORE_SETS, list_store_urls, parse_store_index, split_query};
 use super::world::World;
 
@@ -226,9 +226,15 @@ impl World {
     fn create_move_request(&self) -> OperatorRequest {
         let build =
             Build { head_store_offset: self.operator.head_store_offset, ..Build::default() };
-        let config =
-            self.settings.create_replica_config(Slot(0), build, self.get_configured_store_set());
-        let options = MoveOptions { head_stores: config.head_stores, ..MoveOptions::default() };
+        let slots = self.get_member_slots();
+        let settings = Settings { configured_slots: Some(slots), ..self.settings.clone() };
+        let slot = slots.iter().next().expect("a cluster has a replica");
+        let config = settings.create_replica_config(slot, build, self.get_configured_store_set());
+        let options = MoveOptions {
+            head_stores: config.head_stores,
+            slots: Appended(Some(slots)),
+            ..MoveOptions::default()
+        };
         OperatorRequest::MoveStores { urls: config.reservation_stores, options: Appended(options) }
     }
 

@@ -208,7 +208,7 @@ impl World {
     /// Returns the recent status of each replica that runs, on the side that the operator works on.
     pub fn list_statuses(&self) -> impl Iterator<Item = &ReplicaStatus> {
         let nodes =
-            self.list_slots().into_iter().filter_map(|slot| self.find_operated_replica(slot));
+            self.get_member_slots().iter().filter_map(|slot| self.find_operated_replica(slot));
         nodes.filter_map(|node| self.replicas[&node].status.as_ref())
     }
 
@@ -228,7 +228,7 @@ impl World {
     }
 
     pub fn are_all_replicas_ready(&self) -> bool {
-        self.count_ready_replicas() == usize::from(self.settings.replica_count)
+        self.count_ready_replicas() == self.get_member_slots().len()
     }
 
     /// Returns the explanation of a replica that reports a seal, unless another one is ready.

@@ -16,6 +16,7 @@ mod limits;
 mod liveness;
 mod losses_during_moves;
 mod lost_keys;
+mod members;
 mod moves;
 mod mutants;
 mod old_stores;

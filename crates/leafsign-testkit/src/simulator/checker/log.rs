@@ -117,6 +117,7 @@ impl Checker {
             return Ok(false);
         }
         self.count_event("entries");
+        self.record_voters(mark);
         let entry = self.history.get_entry(mark);
         self.max_session_count = self.max_session_count.max(entry.outline.sessions.len() as u64);
         self.check_commit_is_stored(mark)?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use leafsign_ledger::STORE_TIMEOUT;
 use leafsign_ledger::consensus::is_majority;
 use leafsign_ledger::reservations::{CeilingId, Content, Head, HeadRedirect, ObjectName, Record};
-use leafsign_protocol::{Mark, ReplicaId, Slot, Term};
+use leafsign_protocol::{Mark, ReplicaId, Slot, SlotSet, Term};
 
 use super::Checker;
 use crate::simulator::report::{Property, Violation, ensure};
@@ -38,6 +38,8 @@ pub struct StoreContents {
     terms: BTreeSet<Term>,
     /// The stores that have held the heads of a majority at one time.
     majority_store_indexes: BTreeSet<usize>,
+    /// Each that a commit has had.
+    voter_sets: Vec<SlotSet>,
     /// By slot, every mark that a head of it has held.
     marks: Vec<Vec<Mark>>,
 }
@@ -77,6 +79,16 @@ impl StoreContents {
     /// Returns, by slot, the mark that was last written to a head of it.
     pub fn list_last_marks(&self) -> impl Iterator<Item = Option<Mark>> {
         self.marks.iter().map(|marks| marks.last().copied())
+    }
+
+    /// A former set of voters counts too, since an old disk campaigns among it.
+    fn record_head_majorities(&mut self) {
+        for (store_index, _) in self.heads.keys() {
+            let slots = self.heads.keys().filter(|it| it.0 == *store_index).map(|it| it.1);
+            if self.voter_sets.iter().any(|voters| voters.has_majority(slots.clone())) {
+                self.majority_store_indexes.insert(*store_index);
+            }
+        }
     }
 
     pub fn has_held_most_heads(&self, store_index: usize) -> bool {
@@ -151,13 +163,33 @@ impl Checker {
         }
     }
 
+    /// Call it for each new commit.
+    pub(super) fn record_voters(&mut self, mark: Mark) {
+        let voter_slots = self.history.get_entry(mark).outline.voter_slots;
+        if let Some(earlier) =
+            self.stores.voter_sets.last().filter(|it| it.len() != voter_slots.len())
+        {
+            self.count_event(if earlier.len() < voter_slots.len() {
+                "voter_additions"
+            } else {
+                "voter_removals"
+            });
+        }
+        if self.stores.voter_sets.last() != Some(&voter_slots) {
+            self.stores.voter_sets.push(voter_slots);
+            self.stores.record_head_majorities();
+        }
+    }
+
     /// Checks that the heads of a majority have held `mark`, or an entry after it (H1).
     pub(super) fn check_commit_is_stored(&self, mark: Mark) -> Result<(), Violation> {
-        let has_held = |marks: &&Vec<Mark>| {
+        let voter_slots = self.history.get_entry(mark).outline.voter_slots;
+        let has_held = |slot: &Slot| {
+            let marks = &self.stores.marks[usize::from(slot.0)];
             marks.iter().rev().any(|held| self.history.is_ancestor(mark, *held))
         };
-        let count = self.stores.marks.iter().filter(has_held).count();
-        ensure(is_majority(count, self.stores.marks.len()), Property::Consensus, || {
+        let count = voter_slots.iter().filter(has_held).count();
+        ensure(is_majority(count, voter_slots.len()), Property::Consensus, || {
             format!("{} is committed, but only {count} heads have held it", mark.position)
         })
     }
@@ -169,10 +201,8 @@ impl Checker {
         self.stores.marks[usize::from(head.id.slot.0)].extend(head.mark);
         let latest = self.stores.latest_heads.insert(head.id, head);
         let earlier = self.stores.heads.insert((store_index, head.id.slot), head);
-        let head_count =
-            self.stores.heads.keys().filter(|(index, _)| *index == store_index).count();
-        if is_majority(head_count, self.stores.marks.len()) {
-            self.stores.majority_store_indexes.insert(store_index);
+        if earlier.is_none() {
+            self.stores.record_head_majorities();
         }
         if self.stores.terms.insert(head.vote.term) {
             self.count_event("terms");

@@ -1,0 +1,123 @@
+//! Additions and removals of replicas, by scripts and under the random faults.
+//!
+//! Every slot of a run has a machine from the start, and a removed one keeps running. So snapshots,
+//! clones and restores also hit the replicas that are not added yet, and the former ones.
+
+use fastrand::Rng;
+use leafsign_ledger::state::CLUSTER_VERSION;
+use leafsign_protocol::operator::OperatorRequest;
+use leafsign_protocol::{MembershipStatus, ReplicaChange, ReplicaSet, Slot, SlotSet};
+use leafsign_signer::core::Input;
+
+use super::operator_state::Reply;
+use super::report::{Property, Report, Violation, ensure};
+use super::schedule::Schedule;
+use super::settings::{Settings, choose};
+use super::world::World;
+
+const MACHINE_COUNT: u8 = 8;
+/// Covers a catch-up, and the notice before a removal.
+const CHANGE_TIMEOUT_MS: u64 = 20_000;
+
+/// Runs the random faults of `seed`, while the operator adds and removes random replicas.
+pub fn run_member_seed(seed: u64) -> Report {
+    let mut rng = Rng::with_seed(seed);
+    let settings = Settings {
+        replica_count: MACHINE_COUNT,
+        configured_slots: Some(SlotSet::from_count(choose(&mut rng, &[3, 3, 4]))),
+        first_version: CLUSTER_VERSION,
+        ..Settings::generate(&mut rng)
+    };
+    super::run_scenario(seed, settings, |world| {
+        let end_ms = world.now_ms + rng.u64(10_000..30_000);
+        world.start_workload();
+        // The schedule omits the faults that the smallest cluster of the run does not tolerate.
+        let min_count = choose(&mut rng, &[2, 3]);
+        let smallest = Settings { replica_count: min_count, ..world.settings.clone() };
+        let schedule = Schedule::generate(rng.fork(), &smallest, world.now_ms..end_ms);
+        world.operator.is_careless = schedule.is_operator_careless;
+        world.schedule = Some(Box::new(schedule));
+        while world.now_ms < end_ms {
+            world.run_for(rng.u64(100..1500))?;
+            if rng.u8(..3) == 0 {
+                world.take_operator_turn()?;
+            }
+            world.request_random_change(&mut rng, min_count.into());
+            if rng.u8(..4) == 0 {
+                world.configure_members();
+            }
+        }
+        world.configure_members();
+        Ok(())
+    })
+}
+
+impl World {
+    /// Returns the cluster's replicas, as the best informed process knows them.
+    pub fn get_member_slots(&self) -> SlotSet {
+        let Some(configured) = self.settings.configured_slots else {
+            return SlotSet::from_count(self.settings.replica_count);
+        };
+        let processes = self.replicas.values().filter_map(|replica| replica.process.as_ref());
+        let known = processes.map(|process| &**process.memory.replica.get_replicas());
+        let latest = known.filter(|it| it.is_logged()).max_by_key(|it| ReplicaSet::get_rank(it));
+        latest.map_or(configured, |replicas| replicas.slots)
+    }
+
+    /// Gives every machine a configuration with the present replicas. Only the signers reload it.
+    pub fn configure_members(&mut self) {
+        let slots = self.get_member_slots();
+        self.settings.configured_slots = Some(slots);
+        self.signers.iter_mut().for_each(|it| it.receive_input(Input::ConfiguredSlots(slots)));
+    }
+
+    /// Returns the addition of `slot`, whose head goes to the store that its configuration names.
+    pub fn create_addition(&self, slot: Slot) -> ReplicaChange {
+        let config = self.settings.create_replica_config(
+            slot,
+            Default::default(),
+            self.get_configured_store_set(),
+        );
+        let head_url = config.get_store_layout().get_head_address(slot).url.to_string();
+        ReplicaChange::Add { slot, head_url, addresses: Default::default() }
+    }
+
+    /// Returns once the log holds `change`, or refuses it.
+    pub fn start_change(&mut self, change: ReplicaChange) -> Result<Reply, Violation> {
+        Ok(self.call_coordinator(OperatorRequest::ChangeReplicas(change))?.1)
+    }
+
+    /// Waits until exactly `slots` vote, and all of them are ready.
+    pub fn wait_for_members(&mut self, slots: SlotSet) -> Result<(), Violation> {
+        let is_finished = |world: &Self| {
+            world.find_membership().is_some_and(|it| {
+                it.replicas.slots == slots && it.voter_slots.iter().eq(slots.iter())
+            }) && world.are_all_replicas_ready()
+        };
+        ensure(self.run_until(CHANGE_TIMEOUT_MS, is_finished)?, Property::Progress, || {
+            format!("the replicas did not become {slots}: {}", self.describe_cluster())
+        })
+    }
+
+    fn find_membership(&self) -> Option<&MembershipStatus> {
+        let leader = self.find_leader()?;
+        self.list_statuses().find(|status| status.id.slot == leader)?.membership.0.as_ref()
+    }
+
+    /// It waits for no reply, so requests overlap, and the leader must refuse the unsafe ones.
+    fn request_random_change(&mut self, rng: &mut Rng, min_count: usize) {
+        let Some(slots) = self.find_membership().map(|it| it.replicas.slots) else { return };
+        let next_slot = Slot(slots.get_end() as u8);
+        let change = match next_slot.0 < MACHINE_COUNT && rng.usize(..6) >= slots.len() - 1 {
+            true => self.create_addition(next_slot),
+            false if slots.len() > min_count => {
+                ReplicaChange::Remove { slot: choose(rng, &Vec::from_iter(slots.iter())) }
+            }
+            false => return,
+        };
+        let slot = self.choose_running_slot();
+        if self.find_operated_replica(slot).is_some() {
+            self.notify_replica(slot, OperatorRequest::ChangeReplicas(change));
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Additions and removals of replicas (C1 to C3).
+
+use leafsign_protocol::{ReplicaChange, Slot, SlotSet};
+use leafsign_testkit::simulator::{Fault, NodeId, SeedRunner, Settings, World, run_member_seed};
+
+use crate::script::{
+    FAULT_DURATION_MS, Outcome, assert_passes, assert_refused, create_settings, isolate,
+    keep_signing, kill, list_replicas, try_sign, try_sign_within,
+};
+
+const RANDOM_SEED_COUNT: u64 = 40;
+
+/// Has six machines, of which the first three are the replicas.
+fn create_member_settings() -> Settings {
+    Settings {
+        replica_count: 6,
+        configured_slots: Some(SlotSet::from_count(3)),
+        ..create_settings()
+    }
+}
+
+fn add_replica(world: &mut World, slot: u8) -> Outcome {
+    let slots = world.get_member_slots().with_slot(Slot(slot));
+    world.start_change(world.create_addition(Slot(slot)))?.expect("the addition starts");
+    world.wait_for_members(slots)
+}
+
+fn remove_replica(world: &mut World, slot: u8) -> Outcome {
+    let slots = world.get_member_slots().without_slot(Slot(slot));
+    world.start_change(ReplicaChange::Remove { slot: Slot(slot) })?.expect("the removal starts");
+    world.wait_for_members(slots)
+}
+
+/// Replaces the slots 0 to 2 by 3 to 5, whose heads are in the same stores.
+fn replace_all_replicas(world: &mut World) -> Outcome {
+    for slot in 0..3 {
+        add_replica(world, slot + 3)?;
+        remove_replica(world, slot)?;
+        keep_signing(world, 300)?;
+    }
+    Ok(())
+}
+
+fn list_nodes(slots: std::ops::Range<u8>) -> Vec<NodeId> {
+    slots.map(|slot| NodeId::Replica(Slot(slot))).collect()
+}
+
+#[test]
+fn keeps_the_promises_through_random_changes_under_random_faults() {
+    let summary = SeedRunner::default().run_seeds(0..RANDOM_SEED_COUNT, run_member_seed, |_, _| {});
+    assert!(summary.violations.is_empty(), "{:#?}", summary.violations);
+    for name in ["voter_additions", "voter_removals"] {
+        assert!(summary.counters.contains_key(name), "no {name} in {:?}", summary.counters);
+    }
+}
+
+#[test]
+fn signs_with_each_count_from_six_down_to_one() {
+    assert_passes(&create_member_settings(), |world| {
+        world.start_workload();
+        (3..6).try_for_each(|slot| add_replica(world, slot))?;
+        for slot in 0..5 {
+            remove_replica(world, slot)?;
+            keep_signing(world, 300)?;
+        }
+        assert_refused(
+            world.start_change(ReplicaChange::Remove { slot: Slot(5) })?,
+            "last replica",
+        );
+        assert_refused(world.start_change(world.create_addition(Slot(0)))?, "never used again");
+        Ok(())
+    });
+}
+
+#[test]
+fn former_replicas_sign_nothing_from_a_snapshot_before_the_change() {
+    assert_passes(&create_member_settings(), |world| {
+        world.inject_fault(Fault::TakeSnapshot);
+        replace_all_replicas(world)?;
+        isolate(world, list_nodes(3..6), 15_000);
+        // The signer goes back too, so only the heads show the change.
+        let nodes = [list_nodes(0..3), vec![NodeId::Signer(0)]].concat();
+        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 15_000 });
+        assert!(!try_sign_within(world, 10_000)?, "the former replicas have signed");
+        world.configure_members();
+        Ok(())
+    });
+}
+
+#[test]
+fn restore_of_an_older_backup_takes_the_replicas_from_the_records() {
+    assert_passes(&create_member_settings(), |world| {
+        replace_all_replicas(world)?;
+        let slots = world.get_member_slots();
+        // Every configuration still lists the former replicas.
+        world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
+        world.run_for(6000)?;
+        world.recover_restored(world.create_restore_request())?.expect("the restore succeeds");
+        world.wait_for_members(slots)
+    });
+}
+
+#[test]
+fn finishes_a_change_after_a_crash_of_every_replica_at_any_time() {
+    for delay_ms in [0, 60, 150, 1040, 1100] {
+        assert_passes(&create_member_settings(), |world| {
+            let leader = world.find_leader().expect("a healthy cluster has a leader");
+            let slots = SlotSet::from_count(4);
+            let removal = ReplicaChange::Remove { slot: leader };
+            for (change, slots) in
+                [(world.create_addition(Slot(3)), slots), (removal, slots.without_slot(leader))]
+            {
+                world.start_change(change)?.expect("the change starts");
+                world.run_for(delay_ms)?;
+                kill(world, list_replicas(world), 0);
+                world.run_for(100)?;
+                world.wait_for_members(slots)?;
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn keeps_signing_beside_a_new_replica_that_never_starts() {
+    assert_passes(&create_member_settings(), |world| {
+        kill(world, list_nodes(3..4), FAULT_DURATION_MS);
+        world.start_change(world.create_addition(Slot(3)))?.expect("the addition starts");
+        assert_refused(
+            world.start_change(world.create_addition(Slot(4)))?,
+            "ledger-3 is unfinished",
+        );
+        kill(world, list_nodes(2..3), 3000);
+        assert!(
+            try_sign(world, 0, leafsign_testkit::simulator::MAIN_KEY, 2000)?,
+            "two of three voters sign"
+        );
+        remove_replica(world, 3)
+    });
+}
