@@ -11,7 +11,7 @@ use std::sync::Arc;
 use aws_lc_rs::hmac;
 use bytes::Bytes;
 use compact_str::CompactString;
-use leafsign_protocol::{Ballot, Epoch, Mark, ReplicaSet, Sectors, decode, encode};
+use leafsign_protocol::{Ballot, Epoch, Mark, ReplicaSet, Sectors, SlotSet, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::ceiling_id::{CeilingId, SeedId};
@@ -19,9 +19,13 @@ use super::envelope::{
     FormatError, TAG_BYTES, append_tag, split_version, start_object, verify_tag,
 };
 use super::lineage::Format2Fields;
-use super::replica_layout::get_head_slots;
 
 const HEADER_BYTES: usize = 640;
+
+/// Returns the slots that have a store in `head_urls`.
+pub(super) fn get_head_slots(head_urls: &[String]) -> SlotSet {
+    SlotSet::from_flags(head_urls.iter().map(|url| !url.is_empty()))
+}
 
 /// The derived encoding is the header, which all formats share.
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]

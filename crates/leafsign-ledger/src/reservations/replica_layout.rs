@@ -4,11 +4,7 @@
 use leafsign_protocol::{MAX_REPLICA_COUNT, Slot, SlotSet};
 
 use super::StoreLayout;
-
-/// Returns the slots that have a store in `head_urls`.
-pub(super) fn get_head_slots(head_urls: &[String]) -> SlotSet {
-    SlotSet::from_flags(head_urls.iter().map(|url| !url.is_empty()))
-}
+use super::record::get_head_slots;
 
 impl StoreLayout {
     pub fn get_slots(&self) -> SlotSet {
