@@ -5,7 +5,8 @@
 use leafsign_protocol::Slot;
 use leafsign_protocol::mutants::Mutant;
 use leafsign_testkit::simulator::{
-    Cut, Fault, MAIN_KEY, NodeId, Property, SeedRunner, Settings, Stop, World, run_layout_seed,
+    AlteredState, Cut, Fault, MAIN_KEY, NodeId, Property, SeedRunner, Settings, Stop, World,
+    run_layout_seed,
 };
 
 use crate::failover::create_regional_settings;
@@ -240,4 +241,17 @@ fn commits_through_a_region_whose_replicas_do_not_reach_each_other() {
         assert!(max_latency_ms < 1500, "a request took {max_latency_ms} ms");
         keep_signing(world, 6000)
     });
+}
+
+/// No peer checks its decisions (D1), so it cannot tell its altered state from a correct one.
+#[test]
+fn shows_limit_of_a_memory_fault_in_the_only_replica() {
+    let settings = Settings { replica_count: 1, store_count: 1, ..create_settings() };
+    let mut violations = run_on_seeds(&settings, |world| {
+        keep_signing(world, 500)?;
+        world.inject_fault(Fault::AlterState { slot: Slot(0), state: AlteredState::Both });
+        send_burst(world, 4)
+    })
+    .filter_map(|report| report.violation);
+    assert!(violations.any(|violation| violation.property == Property::LeafUniqueness));
 }
