@@ -48,3 +48,12 @@ Requiring a majority of the configured replicas too would keep a signer with an 
 - A follower built a move's layout from the replicas that it knew, 50 ms after a removal, and gave the removed slot a head. One run in ten failed. The request now names its slots.
 - The comparison of the heads with the highest commit used the log's voters. With an old backup, a lagging majority of those would look like a rollback of the stores. It now applies only if the log has that commit, or has the present voters.
 - The command's timeout restarted whenever its progress text changed, and a store's error has a duration in it. It waited forever.
+
+## In the simulator
+
+`--member-changes` runs eight machines, and requests overlapping changes under the usual faults. Seeds 0 to 499 made 1,085 additions and 929 removals, and reused no leaf.
+They found one bug: a signer panicked when a link was reset for a slot that it did not know.
+
+Seven seeds failed a progress check. Six were errors of the harness, which looked at removed replicas or asked for an invalid move.
+Seed 343 is a real limit: with four voters and three stores, it empties the store that holds two heads, which leaves no quorum. The check of a seal's cause now counts the voters of the last commit.
+That seal's advice says that most stores have lost their heads, although one store has lost half of them.

@@ -6,7 +6,7 @@
 use fastrand::Rng;
 use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_protocol::operator::OperatorRequest;
-use leafsign_protocol::{MembershipStatus, ReplicaChange, ReplicaSet, Slot, SlotSet};
+use leafsign_protocol::{MembershipStatus, ReplicaChange, Slot, SlotSet};
 use leafsign_signer::core::Input;
 
 use super::operator_state::Reply;
@@ -59,9 +59,20 @@ impl World {
             return SlotSet::from_count(self.settings.replica_count);
         };
         let processes = self.replicas.values().filter_map(|replica| replica.process.as_ref());
-        let known = processes.map(|process| &**process.memory.replica.get_replicas());
-        let latest = known.filter(|it| it.is_logged()).max_by_key(|it| ReplicaSet::get_rank(it));
-        latest.map_or(configured, |replicas| replicas.slots)
+        let replicas = processes.map(|process| &process.memory.replica);
+        // After the faults, an idle replica may still know the replicas of a copy's history.
+        let latest = replicas.filter(|it| it.get_replicas().is_logged()).max_by_key(|it| {
+            (self.schedule.is_none() && it.get_raft().is_leader(), it.get_replicas().get_rank())
+        });
+        latest.map_or(configured, |replica| replica.get_replicas().slots)
+    }
+
+    /// Returns the voters of the last commit; in a joint change, the new ones.
+    pub(super) fn get_voter_slots(&self) -> SlotSet {
+        match self.checker.last_commit.filter(|_| self.settings.configured_slots.is_some()) {
+            Some(mark) => self.checker.history.get_outline(mark).voter_slots,
+            None => self.settings.get_configured_slots(),
+        }
     }
 
     /// Gives every machine a configuration with the present replicas. Only the signers reload it.

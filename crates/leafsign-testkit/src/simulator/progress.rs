@@ -2,7 +2,7 @@
 
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::operator::ReplicaStatus;
-use leafsign_protocol::{ErrorCode, Mark, Slot};
+use leafsign_protocol::{ErrorCode, Mark, Slot, SlotSet};
 
 use super::call::{Answer, Request};
 use super::report::{Property, Violation, ensure};
@@ -123,7 +123,8 @@ impl World {
     fn check_altered_state_is_replaced(&mut self) -> Result<(), Violation> {
         let timeout_ms = 2 * self.settings.timing.checkpoint_interval_ms + CALL_TIMEOUT_MS;
         let is_replaced = |world: &Self| {
-            !world.replicas.values().any(|replica| replica.truth.is_altered)
+            let slots = world.get_member_slots();
+            !world.replicas.values().any(|it| it.truth.is_altered && slots.contains(it.slot))
                 || !world.checker.are_states_diverged()
         };
         if is_replaced(self) {
@@ -241,8 +242,9 @@ impl World {
         }
     }
 
-    pub(super) fn count_replicas_without_vote(&self) -> usize {
-        let lacking = self.replicas.values().filter(|replica| {
+    pub(super) fn count_replicas_without_vote(&self, slots: SlotSet) -> usize {
+        let voters = self.replicas.values().filter(|replica| slots.contains(replica.slot));
+        let lacking = voters.filter(|replica| {
             replica.truth.may_lack_vote || self.checker.stores.has_lost_head(replica.slot)
         });
         lacking.count()

@@ -230,11 +230,13 @@ impl World {
         let settings = Settings { configured_slots: Some(slots), ..self.settings.clone() };
         let slot = slots.iter().next().expect("a cluster has a replica");
         let config = settings.create_replica_config(slot, build, self.get_configured_store_set());
-        let options = MoveOptions {
-            head_stores: config.head_stores,
-            slots: Appended(Some(slots)),
-            ..MoveOptions::default()
-        };
+        // Removed slots leave gaps, so the replicas take the stores in turn by rank, not by slot.
+        let mut head_stores = config.head_stores.clone();
+        for (slot, store_index) in slots.iter().zip(config.head_stores) {
+            head_stores[usize::from(slot.0)] = store_index;
+        }
+        let options =
+            MoveOptions { head_stores, slots: Appended(Some(slots)), ..MoveOptions::default() };
         OperatorRequest::MoveStores { urls: config.reservation_stores, options: Appended(options) }
     }
 
