@@ -57,3 +57,11 @@ They found one bug: a signer panicked when a link was reset for a slot that it d
 Seven seeds failed a progress check. Six were errors of the harness, which looked at removed replicas or asked for an invalid move.
 Seed 343 is a real limit: with four voters and three stores, it empties the store that holds two heads, which leaves no quorum. The check of a seal's cause now counts the voters of the last commit.
 That seal's advice says that most stores have lost their heads, although one store has lost half of them.
+
+Seeds 500 to 999 then made 1,244 additions and 1,171 removals, and reused no leaf either. Three still fail a progress check:
+
+| seed | cause |
+|---|---|
+| 597 | The harness adds a machine whose build is too old for the cluster version, and never upgrades it. |
+| 814 | Two voters and a new replica. While a partition cuts off one voter, the other reports a seal instead of an outage. |
+| 899 | As 343, during a removal from five voters to four. |

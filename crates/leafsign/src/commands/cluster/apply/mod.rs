@@ -8,6 +8,7 @@ mod progress;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use leafsign_ledger::reservations::StoreLayout;
@@ -23,6 +24,9 @@ use crate::deployment::{
 };
 use crate::operator::{Operator, OperatorOptions};
 use crate::output::{print_result, quote_path};
+
+/// Just after an upgrade, a replica may not have a connected signer's report yet.
+const RELEASE_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,8 +45,12 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     let operator = args.operator.connect().await?;
     let recorded_addresses = read_ledger_addresses(directory)?;
     operator.add_addresses(&recorded_addresses);
-    let first = wait_for_cluster(&operator, |_| None).await?;
-    check_releases(&first)?;
+    let deadline = Instant::now() + RELEASE_REPORT_TIMEOUT;
+    let describe_upgrade = |observation: &Observation| {
+        (check_releases(observation).is_err() && Instant::now() < deadline)
+            .then(|| "not every node reports this release".to_owned())
+    };
+    check_releases(&wait_for_cluster(&operator, describe_upgrade).await?)?;
     // A leaving replica's address may return in the spec, and then needs a new slot.
     let first =
         wait_for_cluster(&operator, |it| it.describe_pending_work(SlotSet::default())).await?;
