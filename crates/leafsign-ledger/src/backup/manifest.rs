@@ -13,8 +13,11 @@ use crate::storage::{Result, StorageError, decode_document, encode_document};
 
 pub const RECORDS_PREFIX: &str = "archive-";
 pub const CHECKPOINT_PREFIX: &str = "checkpoint-";
+pub const PAGE_PREFIX: &str = "index-";
 pub const MANIFEST_PREFIX: &str = "manifest-";
 const FORMAT_VERSION: u32 = 2;
+/// Replaces [`FORMAT_VERSION`] in a manifest that names pages, which release 0.4.0 would ignore.
+const PAGED_FORMAT_VERSION: u32 = 3;
 
 /// The first half of a SHA-256 digest.
 pub type Hash = [u8; 16];
@@ -29,12 +32,14 @@ pub struct Generation {
     pub wall_time_ms: u64,
     pub archive_len: u64,
     pub(super) checkpoint_hash: Hash,
-    /// They cover the archive, in order.
+    /// They cover the archive after `pages`, in order.
     pub(super) pieces: Vec<Piece>,
     /// Where the archive lacks records that the ledger had lost. A later run asks for them again.
     pub(super) placeholder_ranges: Appended<Vec<Range<u64>>>,
     /// `None` until the ledger has logged the hashes of an unanchored prefix.
     pub(super) prefix_comparison: Appended<Option<PrefixComparison>>,
+    /// Their pieces cover the start of the archive, in order.
+    pub(super) pages: Appended<Vec<Page>>,
 }
 
 /// The comparison of the unanchored prefix with its logged hashes. Only a new anchor needs another.
@@ -44,6 +49,10 @@ pub struct PrefixComparison {
     /// Whole records that cover every block that lacks its hash, in order.
     pub(super) differing_ranges: Vec<Range<u64>>,
 }
+
+/// An object that lists the pieces of a range of the archive.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub struct Page(Piece);
 
 /// An object with a range of the archive's bytes, within one segment.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
@@ -61,13 +70,19 @@ impl Generation {
     }
 
     pub(super) fn decode_manifest(name: &str, bytes: &[u8]) -> Result<Self> {
-        decode(decode_document(name, FORMAT_VERSION, bytes)?)
-            .map_err(|error| StorageError::from_corruption(name, error))
+        let payload = match decode_document(name, FORMAT_VERSION, bytes) {
+            Err(StorageError::UnsupportedVersion { found: PAGED_FORMAT_VERSION, .. }) => {
+                decode_document(name, PAGED_FORMAT_VERSION, bytes)
+            }
+            payload => payload,
+        };
+        decode(payload?).map_err(|error| StorageError::from_corruption(name, error))
     }
 
     /// Returns the manifest's name and bytes.
     pub(super) fn encode_manifest(&self) -> (String, Vec<u8>) {
-        let bytes = encode_document(FORMAT_VERSION, &encode(self));
+        let version = if self.pages.0.is_empty() { FORMAT_VERSION } else { PAGED_FORMAT_VERSION };
+        let bytes = encode_document(version, &encode(self));
         (format_numbered_name(MANIFEST_PREFIX, self.number, compute_hash(&bytes)), bytes)
     }
 
@@ -75,8 +90,31 @@ impl Generation {
         format_numbered_name(CHECKPOINT_PREFIX, self.number, self.checkpoint_hash)
     }
 
-    pub(super) fn list_object_names(&self) -> impl Iterator<Item = String> {
-        self.pieces.iter().rev().map(Piece::get_name).chain([self.get_checkpoint_name()])
+    pub(super) fn get_paged_len(&self) -> u64 {
+        self.pages.0.last().map_or(0, |page| page.get_range().end)
+    }
+}
+
+impl Page {
+    pub(super) fn new(Range { start, end }: Range<u64>, bytes: &[u8]) -> Self {
+        Self(Piece { start, end, hash: compute_hash(bytes) })
+    }
+
+    /// Reverses [`Self::get_name`].
+    pub(super) fn parse_name(name: &str) -> Option<Self> {
+        Piece::parse_suffix(name.strip_prefix(PAGE_PREFIX)?).map(Self)
+    }
+
+    pub(super) fn get_range(&self) -> Range<u64> {
+        self.0.get_range()
+    }
+
+    pub(super) fn has_hash(&self, hash: Hash) -> bool {
+        self.0.hash == hash
+    }
+
+    pub fn get_name(&self) -> String {
+        self.0.format_name(PAGE_PREFIX)
     }
 }
 
@@ -87,7 +125,11 @@ impl Piece {
 
     /// Reverses [`Self::get_name`].
     pub(super) fn parse_name(name: &str) -> Option<Self> {
-        let (start, rest) = name.strip_prefix(RECORDS_PREFIX)?.split_once('-')?;
+        Self::parse_suffix(name.strip_prefix(RECORDS_PREFIX)?)
+    }
+
+    fn parse_suffix(suffix: &str) -> Option<Self> {
+        let (start, rest) = suffix.split_once('-')?;
         let (end, hash) = rest.split_once('-')?;
         let hash = hex::FromHex::from_hex(hash).ok()?;
         Some(Self { start: start.parse().ok()?, end: end.parse().ok()?, hash })
@@ -98,8 +140,18 @@ impl Piece {
     }
 
     pub fn get_name(&self) -> String {
-        format!("{RECORDS_PREFIX}{:016}-{:016}-{}", self.start, self.end, hex::encode(self.hash))
+        self.format_name(RECORDS_PREFIX)
     }
+
+    fn format_name(&self, prefix: &str) -> String {
+        format!("{prefix}{:016}-{:016}-{}", self.start, self.end, hex::encode(self.hash))
+    }
+}
+
+/// Returns a name that sorts after the pieces that start below `offset`, and before all other objects
+/// of this format. For offset 0 it sorts before every name.
+pub fn format_listing_start(offset: u64) -> String {
+    if offset == 0 { String::new() } else { format!("{RECORDS_PREFIX}{offset:016}") }
 }
 
 pub fn compute_hash(bytes: &[u8]) -> Hash {
@@ -114,7 +166,7 @@ pub fn matches_name(name: &str, bytes: &[u8]) -> bool {
 pub fn is_own_name(name: &str) -> bool {
     let hash = name.trim_end_matches(".tmp").rsplit('-').next().unwrap_or_default();
     hex::decode_to_slice(hash, &mut Hash::default()).is_ok()
-        && [RECORDS_PREFIX, CHECKPOINT_PREFIX, MANIFEST_PREFIX]
+        && [RECORDS_PREFIX, CHECKPOINT_PREFIX, PAGE_PREFIX, MANIFEST_PREFIX]
             .iter()
             .any(|prefix| name.starts_with(prefix))
 }

@@ -6,6 +6,7 @@
 mod checkpoint;
 mod keys;
 mod manifest;
+mod pages;
 mod placeholders;
 mod prefix;
 mod reconstruction;
@@ -27,15 +28,17 @@ use leafsign_protocol::{Appended, Mark};
 use self::checkpoint::{decode_checkpoint, encode_checkpoint};
 use self::manifest::PrefixComparison;
 use self::manifest::{
-    CHECKPOINT_PREFIX, MANIFEST_PREFIX, compute_hash, is_own_name, matches_name, parse_number,
+    CHECKPOINT_PREFIX, MANIFEST_PREFIX, compute_hash, format_listing_start, is_own_name, matches_name, parse_number,
 };
-pub use self::manifest::{Generation, Piece};
+pub use self::manifest::{Generation, Page, Piece};
+use self::pages::{PAGE_SEGMENT_COUNT, PageCache};
 use self::placeholders::add_placeholder_ranges;
 pub use self::prefix::LoggedPrefix;
 pub use self::restore::Verification;
 pub use self::scrub::{Damage, ScrubPass};
 pub use self::store::{BackupStore, DirectoryStore};
 use crate::ReplicaError;
+use crate::disk::has_version_5;
 use crate::state::AcceptedLosses;
 use crate::storage::{FileSystem, StorageError, StorageOptions, verify_received_records};
 
@@ -51,10 +54,14 @@ type Result<T, E = ReplicaError> = std::result::Result<T, E>;
 pub struct Backup {
     store: Arc<dyn BackupStore>,
     segment_len: u64,
+    page_segment_count: u64,
+    /// `names` lacks the pieces below this offset, which only pages name. It is 0 without a cache.
+    listed_offset: u64,
     /// The store's objects, as listed and changed since.
     names: BTreeSet<String>,
     /// By the name of the manifest, so oldest first.
     generations: BTreeMap<String, Generation>,
+    pages: PageCache,
     version_1_generation: Option<Generation>,
     /// A later read may find it intact.
     unreadable_manifest_name: Option<String>,
@@ -75,9 +82,12 @@ pub struct ArchiveFacts {
     pub accepted_losses: AcceptedLosses,
 }
 
-/// Manifests that `Backup::open_store` need not read again.
+/// The manifests and pages that `Backup::open_store` need not read again.
 #[derive(Default)]
-pub struct ManifestCache(BTreeMap<String, Generation>);
+pub struct ManifestCache {
+    generations: BTreeMap<String, Generation>,
+    pages: PageCache,
+}
 
 impl Backup {
     /// Opens a backup in a directory, which may be empty.
@@ -87,8 +97,13 @@ impl Backup {
 
     /// Opens a backup, which may be empty, and changes nothing.
     pub fn open_store(store: Arc<dyn BackupStore>, mut cache: ManifestCache) -> Result<Self> {
+        let paged_lens = cache.generations.values().map(Generation::get_paged_len);
+        let listed_offset = paged_lens.min().unwrap_or(0);
         let mut backup = Self {
-            names: store.list_objects()?.into_iter().collect(),
+            names: store.list_objects(&format_listing_start(listed_offset))?.into_iter().collect(),
+            listed_offset,
+            page_segment_count: PAGE_SEGMENT_COUNT,
+            pages: cache.pages,
             store,
             segment_len: StorageOptions::default().archive_segment_len,
             generations: BTreeMap::new(),
@@ -104,23 +119,32 @@ impl Backup {
             return Err(refuse("this is a replica's data directory, not a backup"));
         }
         for name in Vec::from_iter(backup.list_manifest_names().cloned()) {
-            if let Some(generation) = cache.0.remove(&name) {
+            if let Some(generation) = cache.generations.remove(&name) {
                 backup.generations.insert(name, generation);
                 continue;
             }
-            match backup.read_verified_bytes(&name) {
+            let result = match backup.read_verified_bytes(&name) {
                 Ok(bytes) => {
                     let generation = Generation::decode_manifest(&name, &bytes)?;
-                    backup.generations.insert(name, generation);
+                    backup.load_pages(&generation).map(|()| generation)
                 }
+                Err(error) => Err(error),
+            };
+            match result {
+                Ok(generation) => _ = backup.generations.insert(name, generation),
                 Err(error) if error.is_unreadable() => backup.unreadable_manifest_name = Some(name),
                 Err(error) if error.is_corruption() => {}
                 Err(error) => return Err(error.into()),
             }
         }
+        // Another writer has replaced the backup, so the cache says nothing about its pieces.
+        let get_paged_len = Generation::get_paged_len;
+        if listed_offset > backup.generations.values().map(get_paged_len).min().unwrap_or(0) {
+            return Self::open_store(backup.store, ManifestCache::default());
+        }
         // A live backup removes its expired generations, possibly since the listing.
         if backup.list_damaged_manifests().next().is_some() {
-            let current_names = BTreeSet::from_iter(backup.store.list_objects()?);
+            let current_names = BTreeSet::from_iter(backup.store.list_objects(&format_listing_start(listed_offset))?);
             backup.names.retain(|name| current_names.contains(name));
         }
         match backup.read_version_1_generation() {
@@ -133,7 +157,7 @@ impl Backup {
             result => backup.version_1_generation = result.ok().flatten(),
         }
         if let Some(latest) = backup.generations.values().next_back() {
-            backup.pieces = latest.pieces.clone();
+            backup.pieces = backup.list_pieces_after(latest, 0).copied().collect();
             backup.placeholder_ranges = latest.placeholder_ranges.0.clone();
             backup.prefix_comparison = latest.prefix_comparison.0.clone();
         }
@@ -141,8 +165,10 @@ impl Backup {
     }
 
     /// Releases the store.
-    pub fn close(self) -> ManifestCache {
-        ManifestCache(self.generations)
+    pub fn close(mut self) -> ManifestCache {
+        let needed_pages = self.collect_pages();
+        self.pages.retain(|page, _| needed_pages.contains(page));
+        ManifestCache { generations: self.generations, pages: self.pages }
     }
 
     /// Fails unless the store is empty, or holds a backup that a new generation can continue.
@@ -216,7 +242,12 @@ impl Backup {
         let numbers = self.names.iter().filter_map(|name| parse_number(MANIFEST_PREFIX, name));
         let number = numbers.max().unwrap_or(0) + 1;
         let bytes = encode_checkpoint(checkpoint)?;
-        let (checkpoint_hash, pieces) = (compute_hash(&bytes), self.pieces.clone());
+        let checkpoint_hash = compute_hash(&bytes);
+        // Release 0.4.0 can restore every state below cluster version 5, but reads no page.
+        let (pages, pieces) = match has_version_5(checkpoint) {
+            true => self.write_pages()?,
+            false => (Vec::new(), self.pieces.clone()),
+        };
         let generation = Generation {
             number,
             mark,
@@ -226,6 +257,7 @@ impl Backup {
             pieces,
             placeholder_ranges: Appended(self.list_placeholder_ranges()),
             prefix_comparison: Appended(self.prefix_comparison.clone()),
+            pages: Appended(pages),
         };
         self.write_object(generation.get_checkpoint_name(), bytes)?;
         // Last: the manifest commits the generation.
@@ -255,7 +287,7 @@ impl Backup {
     /// Removes what failed runs left, so that it cannot fill the disk. Records stay while a checkpoint
     /// or a damaged manifest may need them. The caller must be the only writer.
     pub fn remove_unfinished_objects(&mut self) -> Result<()> {
-        let unneeded = &self.names - &self.list_needed_names();
+        let unneeded = self.list_unneeded_names();
         let keeps_records = unneeded.iter().any(|name| {
             parse_number(CHECKPOINT_PREFIX, name).or(parse_number(MANIFEST_PREFIX, name)).is_some()
         });
@@ -269,9 +301,8 @@ impl Backup {
     }
 
     fn remove_unneeded_objects(&mut self) -> Result<()> {
-        let needed_names = self.list_needed_names();
         // In descending order, so that no manifest outlives its objects.
-        for name in Vec::from_iter(self.names.difference(&needed_names).cloned()).iter().rev() {
+        for name in self.list_unneeded_names().iter().rev() {
             if is_own_name(name) {
                 self.store.remove_object(name)?;
                 self.names.remove(name);
@@ -284,14 +315,20 @@ impl Backup {
         self.names.iter().filter(|name| parse_number(MANIFEST_PREFIX, name).is_some())
     }
 
-    fn list_pieces(&self) -> BTreeSet<Piece> {
-        self.generations.values().flat_map(|generation| &generation.pieces).copied().collect()
+    /// Returns the objects of all generations, without the pieces below `offset`, which must be the
+    /// end of a page.
+    fn list_needed_names(&self, offset: u64) -> BTreeSet<String> {
+        let checkpoints = self.generations.values().map(Generation::get_checkpoint_name);
+        let pieces = self.collect_pieces(offset).into_iter().map(|piece| piece.get_name());
+        let pages = self.collect_pages().into_iter().map(|page| page.get_name());
+        pieces.chain(checkpoints).chain(pages).chain(self.generations.keys().cloned()).collect()
     }
 
-    fn list_needed_names(&self) -> BTreeSet<String> {
-        let checkpoints = self.generations.values().map(Generation::get_checkpoint_name);
-        let pieces = self.list_pieces().into_iter().map(|piece| piece.get_name());
-        pieces.chain(checkpoints).chain(self.generations.keys().cloned()).collect()
+    /// A repair can add a piece below `listed_offset` to `names`, so this leaves those out.
+    fn list_unneeded_names(&self) -> Vec<String> {
+        let needed_names = self.list_needed_names(self.listed_offset);
+        let names = self.names.range(format_listing_start(self.listed_offset)..);
+        names.filter(|name| !needed_names.contains(*name)).cloned().collect()
     }
 
     fn get_pieces_len(&self) -> u64 {
@@ -317,6 +354,7 @@ impl Backup {
             pieces: Vec::new(),
             placeholder_ranges: Default::default(),
             prefix_comparison: Default::default(),
+            pages: Default::default(),
         }))
     }
 

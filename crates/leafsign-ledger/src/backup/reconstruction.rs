@@ -21,7 +21,7 @@ impl Backup {
             }
             let Some(generation) = self.read_generation_header(&name, number)? else {
                 // A live backup removes an expired checkpoint after its manifest.
-                if self.store.list_objects()?.contains(&name) {
+                if self.store.list_objects(CHECKPOINT_PREFIX)?.contains(&name) {
                     unusable_names.push(name);
                 }
                 continue;
@@ -58,7 +58,7 @@ impl Backup {
 
     /// Returns the names and the numbers of the checkpoints that no intact manifest lists.
     fn list_unlisted_checkpoints(&self) -> Vec<(String, u64)> {
-        let names = (&self.names - &self.list_needed_names()).into_iter();
+        let names = self.list_unneeded_names().into_iter();
         names
             .filter_map(|name| parse_number(CHECKPOINT_PREFIX, &name).map(|it| (name, it)))
             .collect()
@@ -77,6 +77,7 @@ impl Backup {
             pieces: Vec::new(),
             placeholder_ranges: Default::default(),
             prefix_comparison: Default::default(),
+            pages: Default::default(),
         }))
     }
 
@@ -85,7 +86,7 @@ impl Backup {
         // A restore may have discarded the records of an earlier epoch, so those are the last choice.
         let earlier =
             self.list_generations().filter(|it| it.mark.epoch() < generation.mark.epoch());
-        let earlier_pieces = BTreeSet::from_iter(earlier.flat_map(|it| &it.pieces));
+        let earlier_pieces = BTreeSet::from_iter(earlier.flat_map(|it| self.list_pieces_after(it, 0)));
         let pieces = Vec::from_iter(self.names.iter().filter_map(|name| Piece::parse_name(name)));
         let mut keys = BTreeSet::new();
         let get_key =

@@ -8,7 +8,7 @@ use leafsign_protocol::operator::Checkpoint;
 use super::checkpoint::decode_checkpoint;
 use super::keys::{decode_state, list_keys};
 use super::prefix::PrefixHasher;
-use super::{Backup, Generation, Result, VERSION_1_ARCHIVE, VERSION_1_CHECKPOINT, refuse};
+use super::{Backup, Generation, Piece, Result, VERSION_1_ARCHIVE, VERSION_1_CHECKPOINT, refuse};
 use crate::disk::{Metadata, is_restored_file, write_checkpoint, write_metadata};
 use crate::state::AuditScan;
 use crate::storage::{
@@ -78,8 +78,14 @@ impl Backup {
         let is_missing = |name: &String| !self.names.contains(name);
         match generation.number {
             0 => Some(VERSION_1_ARCHIVE.to_owned()).filter(is_missing),
-            _ => generation.list_object_names().find(is_missing),
+            _ => self.list_object_names(generation).find(is_missing),
         }
+    }
+
+    /// Returns the objects that a restore of `generation` reads, as far as they were listed.
+    pub(super) fn list_object_names(&self, generation: &Generation) -> impl Iterator<Item = String> {
+        let pieces = self.list_pieces_after(generation, self.listed_offset).rev();
+        pieces.map(Piece::get_name).chain([generation.get_checkpoint_name()])
     }
 
     pub fn read_checkpoint(&self, generation: &Generation) -> Result<Checkpoint> {
@@ -207,13 +213,13 @@ impl Backup {
     /// Verifies the objects that `generation` does not need, and returns the errors of the damaged
     /// ones. It skips the missing ones, as a live backup removes its expired generations.
     pub fn verify_other_objects(&self, generation: &Generation) -> Result<Vec<StorageError>> {
-        let mut names = self.list_needed_names();
+        let mut names = self.list_needed_names(0);
         names.extend(self.list_manifest_names().cloned());
         let mut errors = Vec::new();
-        for name in names.difference(&BTreeSet::from_iter(generation.list_object_names())) {
+        for name in names.difference(&BTreeSet::from_iter(self.list_object_names(generation))) {
             match self.read_object(name) {
                 Err(error) if !error.is_corruption() => return Err(error.into()),
-                Err(error) if self.store.list_objects()?.contains(name) => errors.push(error),
+                Err(error) if self.store.list_objects("")?.contains(name) => errors.push(error),
                 _ => {}
             }
         }
@@ -227,7 +233,7 @@ impl Backup {
         mut consume: impl FnMut(&[u8], u64) -> Result<(), StorageError>,
     ) -> Result<()> {
         let (mut buffer, mut offset) = (Vec::new(), 0);
-        let mut pieces = generation.pieces.iter();
+        let mut pieces = self.list_pieces_after(generation, 0);
         while let start = offset + buffer.len() as u64
             && start < generation.archive_len
         {

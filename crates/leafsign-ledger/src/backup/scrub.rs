@@ -1,8 +1,9 @@
 //! Finding and repairing the damaged objects of a backup.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use super::manifest::Piece;
+use super::manifest::{Page, Piece};
 use super::{Backup, Result};
 
 /// A pass takes at most this long, and reads at least [`MIN_BYTES_PER_SECOND`].
@@ -12,8 +13,9 @@ const MIN_BYTES_PER_SECOND: u64 = 32 << 10;
 /// One reading of the objects that a backup had when the pass began. Later ones cannot delay its end.
 #[derive(Clone, Default)]
 pub struct ScrubPass {
-    unread_names: BTreeSet<String>,
-    object_count: u64,
+    /// Each run of a continuous backup clones the pass.
+    names: Arc<[String]>,
+    read_count: usize,
     remaining_seconds: u64,
     /// Bytes that may still be read; negative after a large object.
     budget_len: i64,
@@ -29,13 +31,13 @@ impl ScrubPass {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.unread_names.is_empty()
+        self.read_count == self.names.len()
     }
 
     fn is_read_due(&self) -> bool {
         self.budget_len > 0
-            || self.unread_names.len() as u64
-                > (self.object_count * self.remaining_seconds).div_ceil(PASS_SECONDS)
+            || (self.names.len() - self.read_count) as u64
+                > (self.names.len() as u64 * self.remaining_seconds).div_ceil(PASS_SECONDS)
     }
 }
 
@@ -44,6 +46,8 @@ impl ScrubPass {
 pub struct Damage {
     /// The ledger has these bytes too: see [`Backup::repair_piece`].
     pub pieces: BTreeSet<Piece>,
+    /// See [`Backup::write_page`].
+    pub pages: BTreeSet<Page>,
     /// Checkpoints and manifests, whose generations are lost.
     pub other_names: BTreeSet<String>,
     /// Checkpoints and manifests that a later read may find intact.
@@ -52,49 +56,53 @@ pub struct Damage {
 
 impl Backup {
     /// Verifies the objects that are due in the next `seconds` of `pass`, or of a new pass if it is
-    /// finished. It adds the damaged ones to `damage`, and every missing one.
+    /// finished. It adds the damaged ones to `damage`, and every missing one that was listed.
     pub fn scrub_objects(
         &self,
         pass: &mut ScrubPass,
         seconds: u64,
         damage: &mut Damage,
     ) -> Result<()> {
-        let needed_names = self.list_needed_names();
-        let mut damaged = &needed_names - &self.names;
-        let mut verify_object = |name: String| {
-            match self.read_verified_bytes(&name) {
+        let needed_names = self.list_needed_names(self.listed_offset);
+        let (mut damaged, mut unreadable) = (&needed_names - &self.names, BTreeSet::new());
+        let mut verify_object = |name: &String| {
+            match self.read_verified_bytes(name) {
                 Ok(bytes) => return Ok(bytes.len()),
-                Err(error) if error.is_unreadable() && Piece::parse_name(&name).is_none() => {
-                    damage.unreadable_names.insert(name)
-                }
-                Err(error) if error.is_unreadable() || error.is_corruption() => {
-                    damaged.insert(name)
-                }
+                Err(error) if error.is_unreadable() => unreadable.insert(name.clone()),
+                Err(error) if error.is_corruption() => damaged.insert(name.clone()),
                 Err(error) => return Err(error),
             };
             Ok(0)
         };
         for name in self.list_manifest_names().filter(|name| !needed_names.contains(*name)) {
-            verify_object(name.clone())?;
+            verify_object(name)?;
         }
         if pass.is_finished() {
             let skipped_seconds = std::mem::take(&mut pass.skipped_seconds);
-            pass.object_count = needed_names.len() as u64;
+            pass.names = self.list_needed_names(0).into_iter().collect();
             pass.remaining_seconds = PASS_SECONDS - skipped_seconds;
-            let skipped_count = pass.object_count * skipped_seconds / PASS_SECONDS;
-            pass.unread_names = needed_names.iter().skip(skipped_count as usize).cloned().collect();
+            pass.read_count = (pass.names.len() as u64 * skipped_seconds / PASS_SECONDS) as usize;
         }
-        pass.unread_names.retain(|name| needed_names.contains(name));
         pass.remaining_seconds = pass.remaining_seconds.saturating_sub(seconds);
         pass.budget_len = pass.budget_len.min(0) + (seconds * MIN_BYTES_PER_SECOND) as i64;
         while pass.is_read_due()
-            && let Some(name) = pass.unread_names.pop_first()
+            && let Some(name) = pass.names.get(pass.read_count)
         {
-            pass.budget_len -= verify_object(name)? as i64;
+            // An object can have expired since the start of the pass.
+            let is_paged = |piece: Piece| self.has_paged_piece(piece);
+            if needed_names.contains(name) || Piece::parse_name(name).is_some_and(is_paged) {
+                pass.budget_len -= verify_object(name)? as i64;
+            }
+            pass.read_count += 1;
         }
-        let pieces = self.list_pieces().into_iter();
-        damage.pieces.extend(pieces.filter(|piece| damaged.remove(&piece.get_name())));
-        damage.other_names.extend(damaged);
+        for name in damaged.union(&unreadable) {
+            match (Piece::parse_name(name), Page::parse_name(name)) {
+                (Some(piece), _) => damage.pieces.insert(piece),
+                (_, Some(page)) => damage.pages.insert(page),
+                _ if unreadable.contains(name) => damage.unreadable_names.insert(name.clone()),
+                _ => damage.other_names.insert(name.clone()),
+            };
+        }
         Ok(())
     }
 

@@ -7,7 +7,8 @@ use crate::storage::{FileSystem, Result, replace_file};
 
 /// A flat set of named objects. Every call blocks.
 pub trait BackupStore: Send + Sync {
-    fn list_objects(&self) -> Result<Vec<String>>;
+    /// Returns the names that sort after `start`, in any order.
+    fn list_objects(&self, start: &str) -> Result<Vec<String>>;
     /// Returns the object, or its bytes in `range`, which are fewer if it ends earlier.
     /// Returns `None` if it does not exist.
     fn read_object(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Vec<u8>>>;
@@ -21,8 +22,8 @@ pub trait BackupStore: Send + Sync {
 pub struct DirectoryStore(pub Arc<dyn FileSystem>);
 
 impl BackupStore for DirectoryStore {
-    fn list_objects(&self) -> Result<Vec<String>> {
-        self.0.list_files()
+    fn list_objects(&self, start: &str) -> Result<Vec<String>> {
+        Ok(self.0.list_files()?.into_iter().filter(|name| name.as_str() > start).collect())
     }
 
     fn read_object(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Vec<u8>>> {

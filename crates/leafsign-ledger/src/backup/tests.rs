@@ -1,3 +1,5 @@
+mod pages;
+
 use fastrand::Rng;
 use proptest::prelude::*;
 
@@ -330,9 +332,9 @@ fn reconstructs_the_later_history_from_its_own_pieces() {
     let expected = Piece::new(range.start, &bytes);
     backup.write_object(expected.get_name(), bytes).unwrap();
     backup.names.remove(&name);
-    let earlier_names = backup.list_needed_names();
+    let earlier_names = backup.list_needed_names(0);
     let own_names =
-        BTreeSet::from_iter(generation.list_object_names().chain([expected.get_name()]));
+        BTreeSet::from_iter(backup.list_object_names(&generation).chain([expected.get_name()]));
     backup.names.retain(|name| earlier_names.contains(name) || own_names.contains(name));
     assert_eq!(backup.reconstruct_generations().unwrap(), [""; 0]);
     assert_eq!(backup.select_generation(None).unwrap().pieces.last(), Some(&expected));
@@ -428,8 +430,8 @@ struct ExpiringStore {
 }
 
 impl BackupStore for ExpiringStore {
-    fn list_objects(&self) -> Result<Vec<String>, StorageError> {
-        let names = self.store.list_objects()?;
+    fn list_objects(&self, start: &str) -> Result<Vec<String>, StorageError> {
+        let names = self.store.list_objects(start)?;
         self.expired_names.lock().drain(..).try_for_each(|name| self.remove_object(&name))?;
         Ok(names)
     }

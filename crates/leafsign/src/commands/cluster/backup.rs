@@ -278,7 +278,7 @@ impl BackupJob<'_> {
             "copied_len": copied_len,
             "generation": number,
             "recovery_generation": checkpoint.mark.epoch().get_generation(),
-            "repaired_count": damage.pieces.len(),
+            "repaired_count": damage.pieces.len() + damage.pages.len(),
             "accepted_loss_len": accepted_loss_len,
         });
         let (time, slot) = (format_time(checkpoint.wall_time_ms), source.slot);
@@ -329,6 +329,10 @@ impl BackupJob<'_> {
                 self.update_backup(move |backup| backup.replace_placeholders(range, &bytes))
                     .await?;
             }
+        }
+        for &page in &damage.pages {
+            self.update_backup(move |backup| backup.write_page(page)).await?;
+            eprintln!("warning: {} was damaged or missing; wrote it again", page.get_name());
         }
         for name in &damage.unreadable_names {
             eprintln!("warning: {name} is unreadable; its generation is kept");

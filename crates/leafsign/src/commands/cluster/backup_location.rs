@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use futures_util::TryStreamExt;
 use leafsign_ledger::ReplicaError;
 use leafsign_ledger::backup::{Backup, BackupStore, DirectoryStore, Generation};
 use leafsign_ledger::storage::{OsFileSystem, Result, StorageError};
@@ -161,11 +162,19 @@ impl BucketStore {
 }
 
 impl BackupStore for BucketStore {
-    fn list_objects(&self) -> Result<Vec<String>> {
-        let request = self.client.list_with_delimiter(Some(&self.prefix));
-        let objects = self.run_request("list", "the bucket", request)?.objects;
+    fn list_objects(&self, start: &str) -> Result<Vec<String>> {
+        let offset = self.prefix.clone().join(start);
+        let request = async {
+            match start {
+                "" => Ok(self.client.list_with_delimiter(Some(&self.prefix)).await?.objects),
+                _ => self.client.list_with_offset(Some(&self.prefix), &offset).try_collect().await,
+            }
+        };
+        let objects = self.run_request("list", "the bucket", request)?;
         // A provider's console creates a prefix as an empty object of that name.
-        let objects = objects.iter().filter(|object| object.location != self.prefix);
+        let objects = objects.iter().filter(|object| {
+            object.location.prefix_match(&self.prefix).is_some_and(|parts| parts.count() == 1)
+        });
         Ok(objects.filter_map(|object| Some(object.location.filename()?.into())).collect())
     }
 
