@@ -37,5 +37,5 @@ pub use config::{Policy, ReplicaConfig};
 pub use driver::{Driver, Host};
 pub use error::ReplicaError;
 pub use leafsign_storage as storage;
-pub use timing::{STORE_TIMEOUT, Timing};
+pub use timing::{STORE_TIMEOUT, Timing, scale_interval};
 pub use vault::KeyEncryptionKey;

@@ -26,7 +26,7 @@ pub const STEP_TIMEOUT: Duration = Duration::from_secs(6);
 /// Bounds the wait for an operator, for the commit of an operator's request, and for the next read
 /// of an exported checkpoint.
 pub const OPERATOR_TIMEOUT: Duration = Duration::from_secs(20);
-/// Time between two steps of the archive's scrub, and the longest that a whole pass may take.
+/// Time between two steps of the archive's scrub, and the time of a whole pass, unless that limits its rate.
 pub const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 pub const SCRUB_PERIOD: Duration = Duration::from_secs(7 * 86_400);
 /// Period at which a replica measures its free space.
@@ -49,6 +49,16 @@ const _: () = {
     assert!(HEAD_READ_INTERVAL.as_millis() < NODE_TIMEOUT.as_millis());
     assert!(STORE_TIMEOUT.as_millis() < STEP_TIMEOUT.as_millis());
 };
+
+/// The bytes of an unchanged state that a replica or a backup writes again per interval.
+const IDLE_WRITE_LEN: u64 = 64 << 10;
+
+/// Returns the time between two writes of an unchanged state of `state_len` bytes. It grows with the
+/// state from `interval` to `max_interval`, so that the rate of those writes does not.
+pub fn scale_interval(interval: Duration, state_len: u64, max_interval: Duration) -> Duration {
+    let factor = u32::try_from(state_len.div_ceil(IDLE_WRITE_LEN)).unwrap_or(u32::MAX);
+    interval.saturating_mul(factor).min(max_interval).max(interval)
+}
 
 /// Timeouts in milliseconds; all replicas of a cluster must use the same values.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
@@ -96,5 +106,21 @@ impl Timing {
     /// Returns how long after the stores' last write a node's clock can show an answer.
     pub(crate) fn get_answer_margin_ms(&self) -> u64 {
         HEAD_IDLE_TIMEOUT.as_millis() as u64 + 2 * self.max_clock_error_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scales_an_interval_with_the_state_between_its_bounds() {
+        let scale = |seconds, state_len| {
+            scale_interval(Duration::from_secs(seconds), state_len, Duration::from_secs(3600))
+                .as_secs()
+        };
+        let state_lens = [0, IDLE_WRITE_LEN, 1 << 20, 59 << 20, u64::MAX];
+        assert_eq!(state_lens.map(|len| scale(10, len)), [10, 10, 160, 3600, 3600]);
+        assert_eq!(scale(7200, u64::MAX), 7200);
     }
 }

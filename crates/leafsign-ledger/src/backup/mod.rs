@@ -28,7 +28,8 @@ use leafsign_protocol::{Appended, Mark};
 use self::checkpoint::{decode_checkpoint, encode_checkpoint};
 use self::manifest::PrefixComparison;
 use self::manifest::{
-    CHECKPOINT_PREFIX, MANIFEST_PREFIX, compute_hash, format_listing_start, is_own_name, matches_name, parse_number,
+    CHECKPOINT_PREFIX, MANIFEST_PREFIX, compute_hash, format_listing_start, is_own_name,
+    matches_name, parse_number,
 };
 pub use self::manifest::{Generation, Page, Piece};
 use self::pages::{PAGE_SEGMENT_COUNT, PageCache};
@@ -144,7 +145,9 @@ impl Backup {
         }
         // A live backup removes its expired generations, possibly since the listing.
         if backup.list_damaged_manifests().next().is_some() {
-            let current_names = BTreeSet::from_iter(backup.store.list_objects(&format_listing_start(listed_offset))?);
+            let current_names = BTreeSet::from_iter(
+                backup.store.list_objects(&format_listing_start(listed_offset))?,
+            );
             backup.names.retain(|name| current_names.contains(name));
         }
         match backup.read_version_1_generation() {

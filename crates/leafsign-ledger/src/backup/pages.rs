@@ -42,7 +42,8 @@ impl Backup {
     }
 
     pub(super) fn has_paged_piece(&self, piece: Piece) -> bool {
-        let pages = self.pages.iter().filter(|(it, _)| it.get_range().contains(&piece.get_range().start));
+        let pages =
+            self.pages.iter().filter(|(it, _)| it.get_range().contains(&piece.get_range().start));
         pages.flat_map(|(_, pieces)| &**pieces).any(|other| *other == piece)
     }
 
@@ -54,7 +55,9 @@ impl Backup {
             }
             let name = page.get_name();
             let pieces = match self.read_verified_bytes(&name) {
-                Ok(bytes) => decode(&bytes).map_err(|it| StorageError::from_corruption(&name, it))?,
+                Ok(bytes) => {
+                    decode(&bytes).map_err(|it| StorageError::from_corruption(&name, it))?
+                }
                 // Every generation needs the page, so its loss must not cost them all.
                 Err(error) if error.is_corruption() || error.is_unreadable() => {
                     let names = self.store.list_objects("")?;
@@ -75,12 +78,14 @@ impl Backup {
         let earlier_pages = latest.map_or(Vec::new(), |it| it.pages.0.clone());
         let (mut pages, mut start) = (Vec::new(), 0);
         for index in 0..self.get_pieces_len() / page_len {
-            let end = self.pieces.partition_point(|it| it.get_range().end <= (index + 1) * page_len);
+            let end =
+                self.pieces.partition_point(|it| it.get_range().end <= (index + 1) * page_len);
             let pieces = &self.pieces[std::mem::replace(&mut start, end)..end];
             let page = match earlier_pages.get(index as usize) {
                 Some(earlier) if *self.pages[earlier] == *pieces => *earlier,
                 _ => {
-                    let page = Page::new(index * page_len..(index + 1) * page_len, &encode(&pieces));
+                    let page =
+                        Page::new(index * page_len..(index + 1) * page_len, &encode(&pieces));
                     self.pages.insert(page, pieces.into());
                     self.write_page(page)?;
                     page

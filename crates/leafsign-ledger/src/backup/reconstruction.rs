@@ -86,7 +86,8 @@ impl Backup {
         // A restore may have discarded the records of an earlier epoch, so those are the last choice.
         let earlier =
             self.list_generations().filter(|it| it.mark.epoch() < generation.mark.epoch());
-        let earlier_pieces = BTreeSet::from_iter(earlier.flat_map(|it| self.list_pieces_after(it, 0)));
+        let earlier_pieces =
+            BTreeSet::from_iter(earlier.flat_map(|it| self.list_pieces_after(it, 0)));
         let pieces = Vec::from_iter(self.names.iter().filter_map(|name| Piece::parse_name(name)));
         let mut keys = BTreeSet::new();
         let get_key =

@@ -83,7 +83,10 @@ impl Backup {
     }
 
     /// Returns the objects that a restore of `generation` reads, as far as they were listed.
-    pub(super) fn list_object_names(&self, generation: &Generation) -> impl Iterator<Item = String> {
+    pub(super) fn list_object_names<'a>(
+        &'a self,
+        generation: &'a Generation,
+    ) -> impl Iterator<Item = String> {
         let pieces = self.list_pieces_after(generation, self.listed_offset).rev();
         pieces.map(Piece::get_name).chain([generation.get_checkpoint_name()])
     }

@@ -28,10 +28,10 @@ impl Replica {
         digest: StateDigest,
         actions: &mut Vec<Action>,
     ) {
-        self.checkpoints.record_encoded(checkpoint, digest);
         if let Some(leader) = self.get_leader() {
-            leader.log_digest(digest);
+            leader.log_digest(digest, checkpoint.state.len());
         }
+        self.checkpoints.record_encoded(checkpoint, digest);
         self.compare_digests(actions);
     }
 

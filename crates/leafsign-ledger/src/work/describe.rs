@@ -127,12 +127,9 @@ impl Applier {
                     result: Ok(OperatorReply::Status(status)),
                 },
                 StatusRecipient::Metrics => {
-                    let keys = state
-                        .list_keys()
-                        .filter(|_| is_ready)
-                        .map(|(index, _)| snapshot.describe_key(index));
-                    let (keys, filter_bytes) =
-                        (keys.collect(), Some(context.get_archive().get_filter_len()));
+                    let keys =
+                        if is_ready { snapshot.describe_reported_keys() } else { Vec::new() };
+                    let filter_bytes = Some(context.get_archive().get_filter_len());
                     JobOutput::Metrics(Box::new(Metrics {
                         keys,
                         filter_bytes,

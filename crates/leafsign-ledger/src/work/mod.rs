@@ -20,6 +20,7 @@ mod log_writer;
 mod prefix;
 mod prefix_jobs;
 mod public_keys;
+mod reported_keys;
 mod scrub;
 mod slice_reader;
 mod snapshot;

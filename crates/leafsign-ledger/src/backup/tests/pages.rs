@@ -17,7 +17,9 @@ fn commit_records(backup: &mut Backup, max_len: usize, cluster_version: u32, wal
     state.header.cluster_version = cluster_version;
     let checkpoint = decode_checkpoint(VERSION_1_FILES[1].1.to_vec()).unwrap().unwrap();
     let (archive_len, state) = (len as u64, state.encode());
-    backup.commit_checkpoint(&Checkpoint { archive_len, wall_time_ms, state, ..checkpoint }).unwrap();
+    backup
+        .commit_checkpoint(&Checkpoint { archive_len, wall_time_ms, state, ..checkpoint })
+        .unwrap();
     backup.remove_expired_generations(1).unwrap();
 }
 

@@ -95,7 +95,8 @@ impl Leader {
         self.sessions.record_contact(self.entry.get_now().monotonic, session_id);
     }
 
-    pub fn log_digest(&mut self, digest: StateDigest) {
+    pub fn log_digest(&mut self, digest: StateDigest, state_len: usize) {
+        self.checkpoints.set_state_len(state_len);
         if !self.is_sealing() {
             self.entry.decide(Decision::CheckDigest(digest));
         }

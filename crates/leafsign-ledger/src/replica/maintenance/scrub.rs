@@ -17,6 +17,8 @@ use crate::timing::{SCRUB_INTERVAL, SCRUB_PERIOD, STEP_TIMEOUT};
 
 /// Bytes per step, unless a pass would then take longer than [`SCRUB_PERIOD`].
 const MIN_STEP_BYTES: u64 = 1 << 20;
+/// Reads 5 TB in that period. A longer archive takes longer, and no more of the disk or a core.
+const MAX_STEP_BYTES: u64 = 8 << 20;
 /// Each check of a lost tree logs one report per replica.
 const TREE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A tree is checked for this long after a failed read, so that its skip needs no further request.
@@ -190,7 +192,8 @@ impl Scrub {
         }
         let step_count = SCRUB_PERIOD.as_secs() / SCRUB_INTERVAL.as_secs();
         // The index files take less than the records.
-        let byte_count = MIN_STEP_BYTES.max(2 * archive_len / step_count) as usize;
+        let byte_count =
+            (2 * archive_len / step_count).clamp(MIN_STEP_BYTES, MAX_STEP_BYTES) as usize;
         self.step = Step::Verifying;
         Some(ScrubEvent::Verify { cursor: self.cursor, byte_count })
     }

@@ -11,9 +11,12 @@ use leafsign_ledger::storage::{BlockHashes, StorageError, has_placeholder};
 use leafsign_ledger::transfer::{
     Source, TransferError, complete_checkpoint, copy_archive, read_range,
 };
-use leafsign_ledger::{ReplicaError, Timing};
+use leafsign_ledger::{ReplicaError, Timing, scale_interval};
 use leafsign_process::{SystemClock, wait_for_termination};
-use leafsign_protocol::operator::{Checkpoint, ChunkRequest, OperatorReply, OperatorRequest, Part};
+use leafsign_protocol::audit::AuditHead;
+use leafsign_protocol::operator::{
+    Checkpoint, ChunkRequest, OperatorReply, OperatorRequest, Part, ReplicaStatus,
+};
 use leafsign_protocol::signer::Readiness;
 use leafsign_protocol::{Mark, Slot};
 use parking_lot::Mutex;
@@ -40,6 +43,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const SCRUB_STEP_SECONDS: u64 = 2000;
 /// A replica closes a checkpoint's export if it is not read, as during a slow upload.
 const EXPORT_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A continuous backup of an unchanged ledger adds a generation this often, whatever the state's length.
+/// The alert on an old backup fires after twice as long.
+const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(300);
 
 /// Returns a clause for a state after a recovery without the stores, and otherwise nothing.
 pub(super) fn describe_recovery_generation(mark: Mark) -> String {
@@ -101,6 +108,15 @@ struct BackupJob<'a> {
     /// What the last attempt has found outside the scrub.
     known_damage: Damage,
     failed_slot: Option<Slot>,
+    /// The time that the next run's scrub must make up for.
+    scrub_seconds: u64,
+}
+
+/// What a finished run has saved.
+struct SavedState {
+    /// From before the checkpoint was requested.
+    audit_head: Option<AuditHead>,
+    len: u64,
 }
 
 pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
@@ -117,6 +133,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         },
         known_damage: Damage::default(),
         failed_slot: None,
+        scrub_seconds: if args.continuous { args.interval.into() } else { SCRUB_STEP_SECONDS },
     };
     // A request to a bucket blocks this task, so another task cancels it.
     let location = job.location.clone();
@@ -166,8 +183,12 @@ impl BackupJob<'_> {
             };
             attempt_count += u32::from(!args.continuous);
             match result {
-                Ok(()) if !args.continuous => return Ok(()),
-                Ok(()) => sleep(Duration::from_secs(args.interval.into())).await,
+                Ok(_) if !args.continuous => return Ok(()),
+                Ok(saved) => {
+                    let interval = Duration::from_secs(args.interval.into());
+                    self.scrub_seconds =
+                        wait_for_next_run(&operator, interval, saved).await.as_secs();
+                }
                 Err(_) if self.location.is_cancelled() => std::future::pending().await,
                 Err(BackupError::Transient(error)) if attempt_count < MAX_ATTEMPT_COUNT => {
                     eprintln!("retrying: {error:#}");
@@ -191,7 +212,10 @@ impl BackupJob<'_> {
         Ok(ReplicaSource { operator, slot })
     }
 
-    async fn add_generation(&mut self, source: &ReplicaSource<'_>) -> Result<(), BackupError> {
+    async fn add_generation(
+        &mut self,
+        source: &ReplicaSource<'_>,
+    ) -> Result<SavedState, BackupError> {
         self.open_backup()?;
         let (base, start_offset) = self.access_backup(|backup| {
             backup.check_writable()?;
@@ -201,7 +225,7 @@ impl BackupJob<'_> {
             Ok((backup.get_base(), backup.get_archive_len()))
         })?;
         let (damage, scrub_position) = self.scrub_backup().await?;
-        source.wait_for_acceptance().await.map_err(BackupError::Transient)?;
+        let audit_head = source.wait_for_acceptance().await.map_err(BackupError::Transient)?;
         let checkpoint = source.fetch_checkpoint(base).await.map_err(BackupError::Transient)?;
         if let Some(base) = base.filter(|_| !checkpoint.contains_base) {
             return Err(BackupError::Fatal(anyhow!(
@@ -287,15 +311,15 @@ impl BackupJob<'_> {
             describe_recovery_generation(checkpoint.mark),
             describe_accepted_loss(accepted_loss_len)
         );
-        print_result(self.options, &document, |_| text).map(drop).map_err(BackupError::Fatal)
+        print_result(self.options, &document, |_| text).map_err(BackupError::Fatal)?;
+        Ok(SavedState { audit_head, len: checkpoint.state.len() as u64 })
     }
 
     /// Verifies all stored objects, or for a continuous backup the next few.
     async fn scrub_backup(&self) -> Result<(Damage, ScrubPass), BackupError> {
         let (mut damage, mut position) = (self.known_damage.clone(), self.scrub_position.clone());
         loop {
-            let seconds =
-                if self.args.continuous { self.args.interval.into() } else { SCRUB_STEP_SECONDS };
+            let seconds = self.scrub_seconds;
             self.access_backup(|backup| backup.scrub_objects(&mut position, seconds, &mut damage))?;
             if self.args.continuous || position.is_finished() {
                 return Ok((damage, position));
@@ -447,6 +471,36 @@ impl BackupJob<'_> {
     }
 }
 
+/// Sleeps for `interval`, and for further ones while a large state is unchanged, since each generation
+/// makes every replica and the backup write the whole state. Returns the time that it has slept.
+async fn wait_for_next_run(operator: &Operator, interval: Duration, saved: SavedState) -> Duration {
+    let max_duration = scale_interval(interval, saved.len, MAX_IDLE_INTERVAL);
+    let mut duration = Duration::ZERO;
+    loop {
+        sleep(interval).await;
+        duration += interval;
+        if duration + interval > max_duration
+            || !is_unchanged(operator.get_statuses().await.into_iter().flatten(), saved.audit_head)
+        {
+            return duration;
+        }
+    }
+}
+
+/// Returns whether the ready replicas have no binding, admin action or sector that a backup of
+/// `audit_head` lacks.
+fn is_unchanged(
+    statuses: impl Iterator<Item = ReplicaStatus>,
+    audit_head: Option<AuditHead>,
+) -> bool {
+    let mut ready = statuses.filter(|status| status.audit_head.is_some()).peekable();
+    ready.peek().is_some()
+        && ready.all(|status| {
+            status.audit_head == audit_head
+                && status.generation.0.is_none_or(|generation| !generation.lacks_sectors_backup)
+        })
+}
+
 /// Returns the bytes of the file at `path` once they differ from `known_bytes`.
 async fn wait_for_change(path: &Path, known_bytes: &Option<Vec<u8>>) -> Option<Vec<u8>> {
     loop {
@@ -460,7 +514,8 @@ async fn wait_for_change(path: &Path, known_bytes: &Option<Vec<u8>>) -> Option<V
 impl ReplicaSource<'_> {
     /// Waits until the stores have accepted every entry that a replica has applied, normally a
     /// second. A restore voids later bindings, so the backup then keeps every earlier signature.
-    async fn wait_for_acceptance(&self) -> anyhow::Result<()> {
+    /// Returns the replica's audit head.
+    async fn wait_for_acceptance(&self) -> anyhow::Result<Option<AuditHead>> {
         let statuses = self.operator.get_statuses().await.into_iter().flatten();
         let ready = statuses.filter(|status| status.readiness == Readiness::Ready);
         let applied = ready.filter_map(|status| Some(status.applied?.position)).max();
@@ -469,7 +524,7 @@ impl ReplicaSource<'_> {
             let status = expect_reply!(reply, Status)?;
             ensure!(status.readiness == Readiness::Ready, "{} is no longer ready", self.slot);
             if Some(status.accepted) >= applied {
-                return Ok(());
+                return Ok(status.audit_head);
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -565,7 +620,21 @@ fn check_checkpoint_time(checkpoint_time_ms: u64, now_ms: u64) -> anyhow::Result
 
 #[cfg(test)]
 mod tests {
-    use super::check_checkpoint_time;
+    use super::super::status::tests::create_row;
+    use super::*;
+
+    #[test]
+    fn waits_only_while_every_ready_replica_has_the_saved_audit_head() {
+        let create_head = |record_count| AuditHead { record_count, ..AuditHead::default() };
+        let check_counts = |counts: [Option<u64>; 2]| {
+            let create_status = |count: Option<u64>| {
+                create_row(0, |it| it.audit_head = count.map(create_head)).status
+            };
+            is_unchanged(counts.into_iter().filter_map(create_status), Some(create_head(7)))
+        };
+        assert!(check_counts([Some(7), Some(7)]) && check_counts([None, Some(7)]));
+        assert!(!check_counts([Some(7), Some(8)]) && !check_counts([None, None]));
+    }
 
     #[test]
     fn refuses_a_checkpoint_from_the_future() {
