@@ -17,9 +17,11 @@
 //! | `lookup`, `placeholders` | one exact lookup |
 
 pub(super) mod builder;
+mod candidates;
 mod catalog;
 mod filter;
 mod filter_budget;
+mod filter_loading;
 mod filters;
 mod key_filter;
 mod lookup;

@@ -3,13 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::Catalog;
 use super::key_filter::KeyFilter;
-use super::partition::compute_sort_key;
 use super::partition_set::{PartitionSet, Slot};
 use super::run::Run;
 use super::terms::Table;
-use crate::{Result, StorageError};
+use crate::Result;
 
 static UNPARTITIONED_SLOT: Slot =
     Slot { partition: None, covered_end: 0, stale_indexes: Vec::new() };
@@ -85,59 +83,6 @@ impl IndexView {
             }
         };
         (runs.start.max(first_index)..runs.end, &UNPARTITIONED_SLOT)
-    }
-
-    /// Starts the disk read of [`Self::list_candidates`].
-    pub fn prefetch_candidates(&self, catalog: &Catalog, probe: &Probe) {
-        let key_filter = catalog.filters.find_key_filter(probe.key_id);
-        if let Some(partition) = &self.select_runs(probe, key_filter.as_deref()).1.partition {
-            partition.prefetch_page(compute_sort_key(probe.term, probe.key_id));
-        }
-    }
-
-    /// Returns the runs that no partition excludes, in order. A damaged partition excludes none.
-    pub fn list_candidates(&self, catalog: &Catalog, probe: &Probe) -> Result<Vec<Candidate>> {
-        let key_filter = catalog.filters.find_key_filter(probe.key_id);
-        let (runs, slot) = self.select_runs(probe, key_filter.as_deref());
-        let create_unknown = |run_index| Candidate { run_index, is_likely: false };
-        let mut candidates = Vec::from_iter(slot.list_uncovered(runs.clone()).map(create_unknown));
-        let Some(partition) = &slot.partition else { return Ok(candidates) };
-        let sort_key = compute_sort_key(probe.term, probe.key_id);
-        let result = partition.scan_entries(sort_key..=sort_key, |entry| {
-            if slot.covers_run(entry.run_index) && runs.contains(&entry.run_index) {
-                candidates.push(Candidate { run_index: entry.run_index, is_likely: true });
-            }
-            Ok(())
-        });
-        if let Err(error @ StorageError::Corrupt { .. }) = result {
-            tracing::warn!(%error, "rebuilding a partition of the archive's index");
-            catalog.notify_workers();
-            return Ok(runs.map(create_unknown).collect());
-        }
-        candidates.sort_unstable();
-        candidates.dedup();
-        result.map(|()| candidates)
-    }
-
-    /// Returns `None` if the filter of `candidate`, which this call may load, excludes the request.
-    pub fn filter_candidate(
-        &self,
-        catalog: &Catalog,
-        probe: &Probe,
-        candidate: Candidate,
-    ) -> Result<Option<Candidate>> {
-        let Some(key_index) = self.runs[candidate.run_index].find_key(probe.key_id) else {
-            return Ok(None);
-        };
-        if candidate.is_likely {
-            return Ok(Some(candidate));
-        }
-        Ok(match catalog.load_filter(self, candidate.run_index, key_index)? {
-            Some(filter) => {
-                filter.contains(probe.term).then_some(Candidate { is_likely: true, ..candidate })
-            }
-            None => Some(candidate),
-        })
     }
 
     /// Returns the offsets that the table of `candidate` lists for the request, in order.
