@@ -126,16 +126,21 @@ fn start_with_archive(batch_count: usize) -> Fixture {
 
 /// Each batch adds more than 1 MiB of annotations.
 pub fn grow_archive(fixture: &Fixture, batch_count: usize) {
-    let annotations: Attributes =
-        (0..8).map(|index| (index.to_string(), "x".repeat(256))).collect();
-    let client = fixture.client.with_annotations(annotations).unwrap();
     for batch_index in 0..batch_count {
         let create_request = |index| BatchRequest {
             request_id: None,
             message: format!("{batch_index}-{index}").into(),
         };
         let requests = Vec::from_iter((0..512).map(create_request));
-        let results = fixture.runtime.block_on(client.sign_batch("key", &requests)).unwrap();
+        // The archive stores equal annotations only once.
+        let create_annotations = |index: usize| -> Attributes {
+            (0..8)
+                .map(|name| (name.to_string(), format!("{batch_index:x<128}{index:x>128}")))
+                .collect()
+        };
+        let annotations = Vec::from_iter((0..512).map(create_annotations));
+        let results = fixture.client.sign_annotated_batch("key", &requests, &annotations);
+        let results = fixture.runtime.block_on(results).unwrap();
         assert!(results.iter().all(Result::is_ok));
     }
 }
