@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::{Buf, BufMut, Bytes};
 use compact_str::CompactString;
 use leafsign_protocol::MessageDigest;
-use leafsign_protocol::packing::{append_bytes, append_varint, take_bytes, take_varint};
+use leafsign_protocol::packing::{Unpacker, append_bytes, append_varint};
 use serde::{Deserialize, Serialize};
 
 use super::frame::{
@@ -26,6 +26,8 @@ pub const MAX_ATTRIBUTION_LEN: usize = 4096;
 pub const EVENT_BLOB_KIND: u8 = 3;
 /// Payload bytes of a binding before its request ID.
 pub const BINDING_FIELDS_LEN: usize = 60;
+/// Payload bytes of a compact binding before its varints.
+const COMPACT_FIELDS_LEN: usize = 48;
 /// With an attribution, whose credential ID and length take 10 bytes. Varints can add 5.
 pub const MAX_BINDING_RECORD_LEN: usize =
     ANCHORED_OVERHEAD_LEN + BINDING_FIELDS_LEN + 15 + MAX_ATTRIBUTION_LEN + MAX_REQUEST_ID_LEN;
@@ -298,23 +300,25 @@ fn decode_record<'a>(frame: &Frame<'a>) -> Option<Record<'a>> {
 }
 
 fn decode_compact_binding(frame: &Frame<'_>) -> Option<BindingRecord> {
-    let mut input = frame.payload;
-    let (key_id, credential_id) = (input.try_get_u64_le().ok()?, input.try_get_u64_le().ok()?);
-    let message_digest = input.split_off(..32)?.try_into().ok()?;
-    Some(BindingRecord {
+    let (mut fields, rest) = frame.payload.split_at_checked(COMPACT_FIELDS_LEN)?;
+    let (key_id, credential_id) = (fields.get_u64_le(), fields.get_u64_le());
+    let message_digest = fields.try_into().ok()?;
+    let mut unpacker = Unpacker::new(rest);
+    let (team_id, leaf_index, wall_time_ms) = unpacker.take_value()?;
+    let request_id: CompactString = match frame.tag {
+        DEFAULT_ID_BINDING_TAG => MessageDigest(message_digest).to_default_request_id().into(),
+        _ => unpacker.take_value()?,
+    };
+    let attribution =
+        Some(Attribution { credential_id, data: Bytes::copy_from_slice(unpacker.input) });
+    (request_id.len() <= MAX_REQUEST_ID_LEN).then_some(BindingRecord {
+        team_id,
         key_id,
+        leaf_index,
+        wall_time_ms,
         message_digest,
-        team_id: take_varint(&mut input)?.try_into().ok()?,
-        leaf_index: take_varint(&mut input)?,
-        wall_time_ms: take_varint(&mut input)?,
-        request_id: match frame.tag {
-            DEFAULT_ID_BINDING_TAG => MessageDigest(message_digest).to_default_request_id().into(),
-            _ => {
-                let bytes = take_bytes(&mut input).filter(|it| it.len() <= MAX_REQUEST_ID_LEN)?;
-                CompactString::from_utf8(bytes).ok()?
-            }
-        },
-        attribution: Some(Attribution { credential_id, data: Bytes::copy_from_slice(input) }),
+        request_id,
+        attribution,
     })
 }
 

@@ -429,7 +429,7 @@ proptest! {
     }
 
     #[test]
-    fn parses_arbitrary_payload_with_valid_checksum(tag in 0..6u8, payload: Vec<u8>) {
+    fn parses_arbitrary_payload_with_valid_checksum(tag in 0..8u8, payload: Vec<u8>) {
         let body = [&[payload.len() as u8, 0, 0, tag][..], &payload].concat();
         let frame = [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat();
         let is_valid = match tag {
@@ -444,6 +444,8 @@ proptest! {
                 Ok(1) => leafsign_protocol::decode::<(u32, [u8; 16], u64)>(&payload).is_ok(),
                 _ => false,
             },
+            5 => leafsign_protocol::decode::<([[u8; 16]; 3], u32, u64, u64)>(&payload).is_ok(),
+            6 => leafsign_protocol::decode::<([[u8; 16]; 3], u32, u64, u64, String)>(&payload).is_ok(),
             _ => false,
         };
         let results: Vec<bool> = parse_records_at(&frame, 0).map(|item| item.is_ok()).collect();
