@@ -206,9 +206,12 @@ impl Replica {
             ) => Priority::Bulk,
             _ => Priority::Log,
         };
-        let frame = OperatorReplyFrame { sequence: caller.sequence, result };
+        let mut frame = OperatorReplyFrame { sequence: caller.sequence, result };
         match caller.address {
             Address::Replica(slot) => {
+                if let Ok(reply) = &mut frame.result {
+                    self.hide_unreadable_records(caller.sequence, reply);
+                }
                 self.send_to_peer(slot, priority, PeerMessage::CopyReply(frame), actions)
             }
             to => actions.push(Action::Send { to, priority, frame: encode(&frame) }),

@@ -1,10 +1,28 @@
 //! Which cluster versions the replicas support, and whether this replica's history can run.
 
+use leafsign_protocol::operator::{OperatorReply, PartialCheckpoint};
+
 use super::Replica;
+use super::recovery::CatchUp;
 use crate::disk::find_log_version;
 use crate::state::MIN_CLUSTER_VERSION;
 
 impl Replica {
+    /// Ends the archive of a checkpoint for release 0.4.0 before the records that it would take for damage.
+    ///
+    /// That release checks the state's version only after it has copied the archive. It then exits with
+    /// that error, and installs nothing. `sequence` is that of its request.
+    pub(super) fn hide_unreadable_records(&self, sequence: u64, reply: &mut OperatorReply) {
+        if let OperatorReply::Checkpoint(checkpoint)
+        | OperatorReply::PartialCheckpoint(PartialCheckpoint { checkpoint, .. }) = reply
+            && self.summary.header.has_version_5()
+            && sequence & CatchUp::COMPACT_RECORDS_BIT == 0
+        {
+            let readable_len = self.summary.header.version_4_archive_len;
+            checkpoint.archive_len = checkpoint.archive_len.min(readable_len);
+        }
+    }
+
     /// Returns whether this replica's log ends below [`MIN_CLUSTER_VERSION`]. Such a replica votes,
     /// follows and copies, but never campaigns.
     pub(super) fn needs_migration(&self) -> bool {

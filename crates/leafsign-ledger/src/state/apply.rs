@@ -307,6 +307,7 @@ impl LedgerState {
                 let had_version_5 = self.header.has_version_5();
                 if !self.header.has_version_5() && cluster_version >= 5 {
                     self.record_unhashed_trees();
+                    self.header.version_4_archive_len = records.get_archive_len();
                 }
                 self.header.cluster_version = self.header.cluster_version.max(cluster_version);
                 if self.header.has_version_5() && !had_version_5 {

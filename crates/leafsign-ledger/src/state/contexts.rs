@@ -2,7 +2,7 @@
 //!
 //! They are a blob, the *context*. The data of a binding's attribution is then the context's offset, and
 //! the difference of its annotations from the context's. A retry needs neither, so a lost context costs
-//! only the audit records that refer to it. Those all start in its segment.
+//! only the audit records that refer to it. Those all start in its segment, and in its hour.
 //!
 //! Which contexts are appended is part of cluster version 5, since every archive has the same bytes.
 
@@ -20,6 +20,8 @@ use crate::storage::{BindingRecord, StorageError};
 
 /// A context serves the bindings in one aligned range of this length: a segment, except in tests.
 pub const CONTEXT_WINDOW_LEN: u64 = 32 << 20;
+/// A quiet ledger takes months to fill a segment, and no replica may let a lost context change its appends.
+const CONTEXT_PERIOD_MS: u64 = 3_600_000;
 /// Bounds the state. A full table is emptied, and each job then appends its context again.
 const MAX_CONTEXT_COUNT: usize = 16_384;
 /// Added to a context's offset, so that its varint starts with a byte of at least 128. The data of earlier
@@ -38,8 +40,8 @@ pub struct Context {
 /// The contexts that the next bindings can refer to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct OpenContexts {
-    /// Of the window in which all of them start.
-    window_number: u64,
+    /// The numbers of the window and of the period in which all of them were appended.
+    scope: (u64, u64),
     /// With each one's offset.
     contexts: RedBlackTreeMapSync<JobId, (u64, Context)>,
 }
@@ -90,8 +92,13 @@ pub fn encode_inline_data(annotations: &Attributes, claims: &Attributes) -> Byte
 
 impl OpenContexts {
     /// Returns the context of `item` and its offset, if a binding at `archive_len` can refer to one.
-    pub fn find_context(&self, item: &SignItem, archive_len: u64) -> Option<&(u64, Context)> {
-        let is_open = archive_len / CONTEXT_WINDOW_LEN == self.window_number;
+    pub fn find_context(
+        &self,
+        item: &SignItem,
+        archive_len: u64,
+        wall_time_ms: u64,
+    ) -> Option<&(u64, Context)> {
+        let is_open = compute_scope(archive_len, wall_time_ms) == self.scope;
         self.contexts.get(&JobId::from_item(item)).filter(|_| is_open)
     }
 
@@ -100,6 +107,7 @@ impl OpenContexts {
         &mut self,
         item: &SignItem,
         claims: &Attributes,
+        wall_time_ms: u64,
         records: &mut Records<'_>,
     ) -> Result<u64, StorageError> {
         let context =
@@ -110,9 +118,9 @@ impl OpenContexts {
                 break offset;
             }
         };
-        let window_number = offset / CONTEXT_WINDOW_LEN;
-        if window_number != self.window_number || self.contexts.size() == MAX_CONTEXT_COUNT {
-            *self = Self { window_number, ..Self::default() };
+        let scope = compute_scope(offset, wall_time_ms);
+        if scope != self.scope || self.contexts.size() == MAX_CONTEXT_COUNT {
+            *self = Self { scope, ..Self::default() };
         }
         self.contexts.insert_mut(JobId::from_item(item), (offset, context));
         Ok(offset)
@@ -124,6 +132,10 @@ impl OpenContexts {
         let job_ids = jobs.map(|(id, _)| *id).take_while(|id| id.credential_id == credential_id);
         Vec::from_iter(job_ids).iter().for_each(|id| _ = self.contexts.remove_mut(id));
     }
+}
+
+fn compute_scope(offset: u64, wall_time_ms: u64) -> (u64, u64) {
+    (offset / CONTEXT_WINDOW_LEN, wall_time_ms / CONTEXT_PERIOD_MS)
 }
 
 /// Returns the data of an attribution with `annotations`, whose context at `offset` has `base`.

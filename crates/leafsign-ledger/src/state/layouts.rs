@@ -270,6 +270,7 @@ impl From<HeaderLayout> for Header {
             last_refused_index: layout.last_refused_index,
             refusal_hash: layout.refusal_hash,
             last_backup: layout.last_backup,
+            version_4_archive_len: 0,
         }
     }
 }

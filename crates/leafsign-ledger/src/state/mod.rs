@@ -224,6 +224,8 @@ pub struct Header {
     pub refusal_hash: u64,
     /// Index and wall time of the entry that the latest backup ends at.
     pub last_backup: Option<(u64, u64)>,
+    /// The archive's length when the cluster version rose to 5. Release 0.4.0 can read only those records.
+    pub version_4_archive_len: u64,
 }
 
 /// The ledger's clocks and position at the entry being applied.

@@ -146,7 +146,8 @@ impl LedgerState {
         }
         let replaced_leaf = self.check_binding(item, records)?;
         let is_compact = self.header.has_version_5();
-        let context = self.contexts.find_context(item, records.get_archive_len());
+        let wall_time_ms = self.header.clock.wall_time_ms;
+        let context = self.contexts.find_context(item, records.get_archive_len(), wall_time_ms);
         let claims = match context {
             Some((_, context)) => context.claims.clone(),
             None => {
@@ -166,7 +167,7 @@ impl LedgerState {
             self.get_key_mut(item.key_index)?.count_replaced_binding(leaf);
         }
         if needs_context {
-            let offset = self.contexts.append_context(item, &claims, records)?;
+            let offset = self.contexts.append_context(item, &claims, wall_time_ms, records)?;
             data = encode_reference(offset, annotations, annotations);
         }
         let identity = &self.keys[item.key_index.0 as usize].identity;
@@ -174,7 +175,7 @@ impl LedgerState {
             team_id: item.team_id.0,
             key_id: identity.id.0,
             leaf_index: leaf,
-            wall_time_ms: self.header.clock.wall_time_ms,
+            wall_time_ms,
             message_digest: item.message_digest.0,
             request_id: item.request_id.clone(),
             attribution: Some(Attribution { credential_id: item.credential_id, data }),

@@ -23,6 +23,9 @@ const RECORD_OVERHEAD_BYTES: usize = 48;
 
 const _: () = assert!(BlobKind::AdminAction as u8 == EVENT_BLOB_KIND);
 
+/// Records, the cursor after them, and a gap at that cursor.
+type Matches = (Vec<AuditRecord>, Option<u64>, Option<AuditGap>);
+
 impl Snapshot {
     /// Returns one page. An admin's token sees all records, and any other its team's bindings.
     pub(super) fn search_audit(
@@ -56,7 +59,15 @@ impl Snapshot {
                 {
                     (range.end, page.gap) = (offset, Some(gap));
                 }
-                result => break result?,
+                // A context can start inside a placeholder.
+                Err(StorageError::DamagedRecord { offset, .. }) if archive.is_lost(offset) => {
+                    return Ok(Err(Refusal::RecordDamaged { offset }));
+                }
+                result => {
+                    let (records, next_cursor, gap) = result?;
+                    page.gap = gap.or(page.gap);
+                    break (records, next_cursor.filter(|_| gap.is_none()));
+                }
             }
         };
         page.gap = page.gap.filter(|_| page.next_cursor.is_none());
@@ -67,14 +78,15 @@ impl Snapshot {
         Ok(Ok(AdminReply::Audit(page)))
     }
 
-    /// Returns the first matches in `range`, and the start of the range that is left.
+    /// Returns the first matches in `range`, and the start of the range that is left. If that starts with a
+    /// binding whose context is in an accepted loss, it also returns that binding as a gap.
     fn read_records(
         &self,
         archive: &ArchiveReader,
         filter: &SearchFilter,
         range: Range<u64>,
         limit: usize,
-    ) -> Result<(Vec<AuditRecord>, Option<u64>), StorageError> {
+    ) -> Result<Matches, StorageError> {
         let (mut records, mut byte_count) = (Vec::new(), 0);
         let (mut contexts, mut failure) = (BTreeMap::new(), None);
         let mut add_record = |record: Record<'_>| {
@@ -94,9 +106,20 @@ impl Snapshot {
         };
         let next_cursor = archive.search(filter, range, MAX_READ_BYTES, &mut add_record)?;
         match failure {
+            Some(StorageError::DamagedRecord { offset: context_offset, .. })
+                if self
+                    .state
+                    .accepted_losses
+                    .covers_range(&(context_offset..context_offset + 1))
+                    && archive.is_lost(context_offset)
+                    && let Some(offset) = next_cursor =>
+            {
+                let byte_count = archive.read_raw(offset, self.archive_len, 0)?.len() as u64;
+                Ok((records, next_cursor, Some(AuditGap { offset, byte_count })))
+            }
             // The next page starts at the binding whose context has failed.
             Some(error) if records.is_empty() => Err(error),
-            _ => Ok((records, next_cursor)),
+            _ => Ok((records, next_cursor, None)),
         }
     }
 

@@ -1,6 +1,7 @@
 //! The archive in running replicas: its scrub and repair, its filters, and audit searches.
 
 mod ageing;
+mod contexts;
 mod lost_records;
 
 use std::collections::BTreeSet;

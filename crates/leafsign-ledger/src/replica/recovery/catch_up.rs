@@ -112,6 +112,10 @@ struct RequestedChunk {
 }
 
 impl CatchUp {
+    /// Set in each request's sequence number, to show that the sender decodes compact records. Release 0.4.0
+    /// never sets it. A status cannot show that, since the latest may be of an earlier process.
+    pub const COMPACT_RECORDS_BIT: u64 = 1 << 63;
+
     /// The applied state ends at `mark` and `applied_len`. The copy starts at `confirmed_len`, the
     /// end of the last confirmed checkpoint, since altered memory may have written the rest (D4).
     pub fn new(
@@ -135,7 +139,7 @@ impl CatchUp {
             advanced_at: now,
             step: Step::Waiting { until: now },
             is_appending: false,
-            next_sequence: entropy >> 1,
+            next_sequence: Self::COMPACT_RECORDS_BIT | entropy >> 2,
             events: Vec::new(),
         }
     }

@@ -97,13 +97,16 @@ fn compact_records_have_the_audit_chain_of_expanded_ones() {
 }
 
 #[test]
-fn interleaved_jobs_of_one_token_keep_their_contexts_across_a_checkpoint() {
+fn interleaved_jobs_of_one_token_keep_their_contexts_for_an_hour_across_checkpoints() {
     let mut fixture = create_fixture(5);
     for leaf in 0..10 {
         fixture.sign(vec![create_request(leaf, ['a', 'b'][leaf as usize % 2])]);
         fixture.state = LedgerState::decode(&fixture.state.encode(), CLUSTER_VERSION).unwrap();
     }
     assert_eq!(scan_archive(&fixture).0.len(), 2);
+    fixture.advance_time(3_600_000);
+    fixture.sign(vec![create_request(10, 'a')]);
+    assert_eq!(scan_archive(&fixture).0.len(), 3, "a context has outlasted its hour");
 }
 
 #[test]

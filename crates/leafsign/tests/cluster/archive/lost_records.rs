@@ -10,12 +10,12 @@ use crate::upgrade::test_releases;
 
 const STORAGE_PAGE: &str = include_str!("../../../../../docs/storage.md");
 
-fn start_cluster() -> RecordedCluster {
+pub fn start_cluster() -> RecordedCluster {
     RecordedCluster::start_with(create_builder().ledger_toml("timing.checkpoint_interval_ms = 200"))
 }
 
 /// Stops every node, applies `damage` to each replica's files, and starts all again.
-fn restart_with_damage(recorded: &RecordedCluster, damage: impl Fn(&Node)) {
+pub fn restart_with_damage(recorded: &RecordedCluster, damage: impl Fn(&Node)) {
     let cluster = &recorded.fixture.cluster;
     // The log then no longer produces those records.
     cluster.ledgers.iter().for_each(Node::wait_for_checkpoint);
