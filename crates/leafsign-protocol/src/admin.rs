@@ -1,5 +1,6 @@
 //! Key, team and token requests. The status types are also the JSON of the HTTP API.
 
+pub mod key_import;
 mod layouts;
 
 use std::collections::BTreeMap;
@@ -8,8 +9,8 @@ use leafsign_lms::KeyParams;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use self::key_import::KeyImport;
 use crate::audit::{AuditPage, AuditQuery};
-use crate::key_import::KeyImport;
 use crate::login::{Login, LoginRule};
 use crate::{Appended, DeviceProfile, Refusal, TokenHash};
 

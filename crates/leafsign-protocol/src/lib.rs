@@ -13,7 +13,6 @@ mod certificates;
 mod expected_key;
 pub mod http;
 mod ids;
-pub mod key_import;
 pub mod limits;
 pub mod links;
 pub mod login;
@@ -35,6 +34,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use admin::key_import;
 pub use appended::Appended;
 pub use attributes::Attributes;
 pub use expected_key::ExpectedKey;

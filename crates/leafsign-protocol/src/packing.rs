@@ -4,14 +4,12 @@
 //! would cost more CPU time than the ledger has per request, and could not derive a default ID.
 
 mod list;
-mod requests;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::list::{Packable, PackedList};
-pub use self::requests::RequestFields;
 
 /// Shorter texts are never stored as hexadecimal digits, so most need no check.
 const MIN_HEX_DIGIT_COUNT: usize = 12;

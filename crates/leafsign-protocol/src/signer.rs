@@ -1,5 +1,7 @@
 //! Messages between a signer and the replicas. None is lost unless its link resets.
 
+mod packed;
+
 use std::fmt;
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -11,8 +13,10 @@ use leafsign_lms::{KeyParams, TreeParams, TreeSecret};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+pub use self::packed::RequestFields;
 use crate::admin::{AdminReply, AdminRequest, TokenRole};
 use crate::certificates::RevokedCertificates;
+use crate::packing::PackedList;
 use crate::{
     Appended, Attributes, Epoch, ExpectedKey, FencingToken, Mark, MessageDigest, Priority, Refusal,
     SessionId, Slot, TeamId, TokenHash, TreeId, TreeLeafIndex,
@@ -157,7 +161,7 @@ pub enum SignerCommand {
     Sign {
         session_id: SessionId,
         fencing_token: FencingToken,
-        requests: Vec<SignRequest>,
+        requests: PackedList<SignRequest>,
     },
     /// Copies with the same [`operation_id`](crate::operation) get the outcome of the first.
     Admin {
@@ -311,7 +315,8 @@ pub enum Outcome {
     StaleFencingToken,
     /// A request without a result has an unknown outcome; submit it again.
     Signed {
-        results: Vec<SignResult>,
+        /// Packed if the requests were.
+        results: PackedList<SignResult>,
         leases: Vec<LeaseHint>,
         /// The replica forwarded the submission more than once, so a refusal is not final.
         has_other_copies: bool,

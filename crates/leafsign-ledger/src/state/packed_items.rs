@@ -1,9 +1,8 @@
 //! The packed form of the requests in an entry, since cluster version 5.
 
 use leafsign_protocol::Attributes;
-use leafsign_protocol::packing::{
-    Packable, RequestFields, Unpacker, append_value, append_varint, take_varint,
-};
+use leafsign_protocol::packing::{Packable, Unpacker, append_value, append_varint, take_varint};
+use leafsign_protocol::signer::RequestFields;
 
 use super::decision::{SignItem, Verdict};
 

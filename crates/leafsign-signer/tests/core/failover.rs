@@ -149,7 +149,7 @@ fn a_refusal_is_an_unknown_outcome_if_the_replica_forwarded_two_copies() {
         harness.answer(
             batch.slot,
             batch.sequence,
-            Outcome::Signed { results, leases: Vec::new(), has_other_copies },
+            Outcome::Signed { results: results.into(), leases: Vec::new(), has_other_copies },
         );
         assert_eq!(harness.problems[&5].code, expected_code);
     }

@@ -291,7 +291,7 @@ impl Harness {
     pub fn take_batches(&mut self) -> Vec<Batch> {
         let convert = |(slot, sequence, command)| match command {
             SignerCommand::Sign { session_id, requests, .. } => {
-                Batch { slot, sequence, session_id, requests }
+                Batch { slot, sequence, session_id, requests: requests.to_vec() }
             }
             other => panic!("expected Sign, got {other:?}"),
         };

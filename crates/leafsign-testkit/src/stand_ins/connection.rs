@@ -29,6 +29,8 @@ pub struct Connection {
     pub evidence: SignerEvidence,
     /// Leaves of tree jobs to ask for in each heartbeat.
     pub job_capacity: u32,
+    /// The highest that a replica has reported.
+    pub cluster_version: u32,
     /// The start time for a new admin call, by the latest heartbeat reply.
     ledger_time_ms: u64,
     links: Vec<Link>,
@@ -77,6 +79,7 @@ impl Connection {
                 mark_time_ms: 0,
             },
             job_capacity: 0,
+            cluster_version: 0,
             ledger_time_ms: 0,
             links: ledgers.iter().enumerate().map(connect_link).collect(),
             frames,
@@ -190,6 +193,8 @@ impl Connection {
     fn handle_heartbeat(&mut self, slot: usize, reply: HeartbeatReply) {
         self.ready_at[slot] = (reply.readiness == Readiness::Ready).then(Instant::now);
         self.ledger_time_ms = self.ledger_time_ms.max(reply.ledger_time_ms.0.unwrap_or(0));
+        let cluster_version = reply.details.0.unwrap_or_default().cluster_version;
+        self.cluster_version = self.cluster_version.max(cluster_version);
         reply.mark.into_iter().for_each(|mark| self.raise_mark(mark));
         for job in reply.new_jobs {
             let params = TreeSecret::from(&job.seed).params();

@@ -9,6 +9,7 @@ use leafsign_bench::history::{derive_message, format_request_id};
 use leafsign_bench::traffic::{DEFAULT_SKEW, Job, KeyDistribution, RequestStyle};
 use leafsign_protocol::http::ANY_HSS_KEY;
 use leafsign_protocol::limits::MAX_BATCH_COUNT;
+use leafsign_protocol::packing::PackedList;
 use leafsign_protocol::signer::{Outcome, SignRequest, SignResult, SignerCommand};
 use leafsign_protocol::{ExpectedKey, FencingToken, MessageDigest, Refusal, TokenHash};
 use rand::rngs::SmallRng;
@@ -145,7 +146,10 @@ impl StandIn {
             let command = SignerCommand::Sign {
                 session_id: self.connection.evidence.session_id,
                 fencing_token: self.fencing_token,
-                requests: requests.iter().map(|request| self.encode_request(request)).collect(),
+                requests: PackedList::new(
+                    requests.iter().map(|request| self.encode_request(request)).collect(),
+                    self.connection.cluster_version >= 5,
+                ),
             };
             let batch = Batch { sent_at: now, home, requests: requests.to_vec() };
             self.batches.insert(self.connection.submit_command(command), batch);
@@ -229,7 +233,11 @@ impl StandIn {
         Ok(())
     }
 
-    fn record_results(&mut self, requests: Vec<Request>, results: Vec<SignResult>) -> Result<()> {
+    fn record_results(
+        &mut self,
+        requests: Vec<Request>,
+        results: PackedList<SignResult>,
+    ) -> Result<()> {
         ensure!(
             results.len() == requests.len(),
             "{} results for {} requests",

@@ -14,6 +14,12 @@ use crate::state::{
 };
 use crate::work::AppliedSummary;
 
+/// A longer search takes more time than an authorization.
+const MAX_CACHED_GRANT_COUNT: usize = 32;
+
+/// The team, the key and the credential ID of an authorized request.
+type Grant = (TeamId, KeyIndex, u64);
+
 pub(super) fn list_bound_ids(hasher: &FixedState, batch: &Batch) -> Vec<u64> {
     let items = batch.decisions.iter().flat_map(|decision| match decision {
         Decision::Sign(batch) => batch.items.as_slice(),
@@ -52,8 +58,9 @@ impl Leader {
             self.entry.answer(origin, Answer::StaleFencingToken);
             return None;
         }
-        let create_item = |request: &SignRequest| {
-            let (grant, verdict) = match self.authorize_request(request) {
+        let mut grants = Vec::new();
+        let create_item = |request| {
+            let (grant, verdict) = match self.authorize_with_cache(request, &mut grants) {
                 Ok(grant) => (Some(grant), Verdict::Replay),
                 Err(refusal) => (None, Verdict::Refuse(Box::new(refusal.prepare_for_log()))),
             };
@@ -142,7 +149,30 @@ impl Leader {
         self.entry.add_sign_batch(batch);
     }
 
-    fn authorize_request(&self, request: &SignRequest) -> Result<(TeamId, KeyIndex, u64), Refusal> {
+    /// Like [`Self::authorize_request`]. `grants` has authorized requests of the same batch, whose
+    /// token and key need no second check.
+    fn authorize_with_cache<'a>(
+        &self,
+        request: &'a SignRequest,
+        grants: &mut Vec<(&'a SignRequest, Grant)>,
+    ) -> Result<Grant, Refusal> {
+        let has_same_subjects = |(earlier, _): &&(&SignRequest, Grant)| {
+            earlier.token_hash == request.token_hash
+                && earlier.key_name == request.key_name
+                && earlier.expected_key == request.expected_key
+        };
+        if let Some(&(_, grant)) = grants.iter().find(has_same_subjects) {
+            check_request_id(&request.request_id)?;
+            return request.annotations.check_annotations().map(|()| grant);
+        }
+        let grant = self.authorize_request(request)?;
+        if grants.len() < MAX_CACHED_GRANT_COUNT {
+            grants.push((request, grant));
+        }
+        Ok(grant)
+    }
+
+    fn authorize_request(&self, request: &SignRequest) -> Result<Grant, Refusal> {
         let token = self.entry.get_state().authenticate_signer(&request.token_hash)?;
         // A refusal quotes the name, and goes to the log.
         let key_index =

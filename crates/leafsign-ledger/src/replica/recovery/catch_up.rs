@@ -372,13 +372,16 @@ mod tests {
 
     fn take_requests(catch_up: &mut CatchUp) -> Vec<(Slot, u64)> {
         let get_request = |event| match event {
-            CatchUpEvent::Request { source, frame } => (source, frame.sequence),
+            CatchUpEvent::Request { source, frame } => {
+                (source, frame.sequence - CatchUp::COMPACT_RECORDS_BIT)
+            }
             event => panic!("unexpected {event:?}"),
         };
         catch_up.take_events().into_iter().map(get_request).collect()
     }
 
     fn send_reply(catch_up: &mut CatchUp, sequence: u64, reply: OperatorReply) {
+        let sequence = CatchUp::COMPACT_RECORDS_BIT + sequence;
         catch_up.handle_reply(START, OperatorReplyFrame { sequence, result: Ok(reply) });
     }
 

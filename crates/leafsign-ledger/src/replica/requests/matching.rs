@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::operation::get_start_time_ms;
+use leafsign_protocol::packing::PackedList;
 use leafsign_protocol::signer::{Outcome, SignRequest, SignResult, SignerCommand};
 use leafsign_protocol::{Appended, Refusal};
 
@@ -30,9 +31,11 @@ pub fn match_reply(
         (SignerCommand::Sign { requests, .. }, Reply::Signed { items, leases })
             if requests.len() == items.len() =>
         {
+            let is_packed = requests.is_packed;
             let results =
                 requests.into_iter().zip(items).map(|(request, item)| match_item(request, item));
-            Outcome::Signed { results: results.collect::<Option<_>>()?, leases, has_other_copies }
+            let results = PackedList::new(results.collect::<Option<_>>()?, is_packed);
+            Outcome::Signed { results, leases, has_other_copies }
         }
         (SignerCommand::Sign { .. }, Reply::Answer(Answer::StaleFencingToken)) => {
             Outcome::StaleFencingToken

@@ -10,6 +10,7 @@ use std::time::Duration;
 use leafsign_flow::Permit;
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::operation::{derive_id, replace_start_time};
+use leafsign_protocol::packing::PackedList;
 use leafsign_protocol::signer::{Shortcut, SignerCommand, SignerMessage, Submission};
 use leafsign_protocol::{FencingToken, Mark, Slot, TokenHash};
 
@@ -259,6 +260,7 @@ impl Core {
                     *fencing_token = current_token;
                     let requests =
                         Vec::from_iter(requests.iter().map(|pending| pending.request.clone()));
+                    let requests = PackedList::new(requests, replicas.get_cluster_version() >= 5);
                     SignerCommand::Sign { session_id, fencing_token: current_token, requests }
                 }
                 Payload::Admin { operation_id, needs_start_time, token_hash, request, .. } => {

@@ -4,6 +4,7 @@ use leafsign_protocol::login::{Login, LoginRule};
 
 use super::*;
 use crate::state::AdminEvent;
+use crate::state::tests::fixture::SESSION;
 
 impl Harness {
     fn with_login_rule() -> Self {
@@ -92,4 +93,34 @@ fn counts_no_revoked_login_against_the_limit() {
     let request = AdminRequest::RevokeToken { team: "camera".into(), id: token_hash.to_token_id() };
     harness.run_admin(ADMIN_TOKEN, request).unwrap();
     assert_eq!(count_logins(&harness), (0, 0));
+}
+
+#[test]
+fn authorized_request_lends_no_right_to_another_of_its_batch() {
+    let mut harness = Harness::with_team(None, None);
+    let session = harness.applied.state.sessions.open[&SESSION].clone();
+    let valid = SignRequest {
+        token_hash: TEAM_TOKEN,
+        key_name: "firmware".into(),
+        request_id: "id".into(),
+        ..SignRequest::default()
+    };
+    let requests = vec![
+        valid.clone(),
+        SignRequest { token_hash: TokenHash([9; 32]), ..valid.clone() },
+        SignRequest { key_name: "other".into(), ..valid.clone() },
+        SignRequest {
+            expected_key: leafsign_protocol::ExpectedKey::Sha256([0; 32]),
+            ..valid.clone()
+        },
+        SignRequest { request_id: "with space".into(), ..valid.clone() },
+        SignRequest { annotations: [("", "no name")].into_iter().collect(), ..valid.clone() },
+        valid,
+    ];
+    let (session_id, fencing_token) = (session.id, session.fencing_token);
+    let command = SignerCommand::Sign { session_id, fencing_token, requests: requests.into() };
+    let batch = harness.leader.authorize_batch(ORIGIN, &command).unwrap();
+    let is_refused =
+        batch.items.iter().map(|it| matches!(it.verdict, crate::state::Verdict::Refuse(_)));
+    assert_eq!(Vec::from_iter(is_refused), [false, true, true, true, true, true, false]);
 }

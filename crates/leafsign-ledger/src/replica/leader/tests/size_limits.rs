@@ -225,7 +225,7 @@ fn ends_an_entry_whose_short_requests_have_long_decisions() {
     // The lookup of this batch leaves the entry open.
     let session_id = SessionId(1);
     let fencing_token = harness.applied.state.sessions.find(session_id).unwrap().fencing_token;
-    let batch = SignerCommand::Sign { session_id, fencing_token, requests: Vec::new() };
+    let batch = SignerCommand::Sign { session_id, fencing_token, requests: Default::default() };
     let suspensions = (FIRST_OPERATION_ID..).take(REQUEST_COUNT).map(|operation_id| {
         let request = AdminRequest::SetTeamSuspended { name: None, is_suspended: true };
         create_admin_request(operation_id, ADMIN_TOKEN, request)

@@ -2,11 +2,11 @@
 
 use compact_str::CompactString;
 
-use super::{
+use super::{BoundLeaf, SignRequest, SignResult};
+use crate::packing::{
     Packable, Unpacker, append_text_difference, append_value, append_varint, take_bytes,
     take_varint,
 };
-use crate::signer::{BoundLeaf, SignRequest, SignResult};
 use crate::{Attributes, MessageDigest, TokenHash};
 
 const IS_ID_DEFAULT: u8 = 1;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zeroize::Zeroizing;
 
-use crate::admin::KeySpec;
+use super::KeySpec;
 use crate::limits::check_name;
 use crate::{DeviceProfile, Refusal};
 
