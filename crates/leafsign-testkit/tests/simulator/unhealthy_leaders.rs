@@ -102,9 +102,18 @@ fn successor_whose_applier_has_just_stalled_hands_over() {
 fn leader_whose_entries_do_not_commit_hands_over() {
     run_settled(3, 0, |world| {
         let leader = rank_slots(world)[0];
-        world.inject_fault(Fault::LimitBandwidth { bytes_per_ms: 1, duration_ms: 8000 });
+        world.inject_fault(Fault::LimitBandwidth { bytes_per_ms: 1, duration_ms: 15_000 });
         send_refused_requests(world, 200);
-        assert!(world.run_until(7000, |world| world.find_leader().is_some_and(|it| it != leader))?);
+        // The first batch can be short enough to commit, and the timeout counts from the last commit.
+        let find_applied =
+            |world: &World| world.list_statuses().filter_map(|status| status.applied).max();
+        let has_new_leader = |world: &World| world.find_leader().is_some_and(|it| it != leader);
+        let applied = find_applied(world);
+        assert!(
+            world
+                .run_until(7000, |world| has_new_leader(world) || find_applied(world) > applied)?
+        );
+        assert!(world.run_until(7000, has_new_leader)?);
         Ok(())
     });
 }
