@@ -54,3 +54,31 @@ The fault `MisplaceRecords` was off after a faulty builder. With it on, 6,000 se
 | 390005774 | A catch-up compared the source's misplaced record with the receiver's intact one, and the receiver quarantined its disk. | A copy starts after the receiver's records without anchors. | `keeps_its_disk_if_the_source_of_a_catch_up_has_a_misplaced_binding` |
 
 A key with both faulty and void leaves still waits at such a `Rebind`, and copies a peer's checkpoint if one exists. The simulator creates no void leaf, so no test reaches that catch-up any more.
+
+## The seeds from 400000000
+
+All 100,000 ran on commit b46ae378, which has the fixes above. **Five failed:** two product bugs, which are fixed, and three expectations of the checker, which are unchanged. None reused a leaf or timed out.
+That commit lacks later features, such as trees in advance and the partitioned index, which have had only the fixed seeds.
+
+| seed | cause | change | test |
+|---|---|---|---|
+| 400010782 | A generation's coordinator led without a head, and a follower's store was emptied before the first commit. The leader heard a majority, so it never resigned, and nothing sealed. | Such a leader counts only followers with heads. | `seals_if_a_claimed_head_is_lost_before_the_first_commit_of_a_leader_without_one` |
+| 400013759 | A span lacked its checksum, and every peer's copy ended inside it, at a lost block. Each copy counted as a repair, so the span never counted as lost, and the applier waited. | A repair checks its first span again. | `keeps_reporting_a_span_after_a_copy_that_ends_before_its_misplaced_record` |
+| 400025639 | **A retry got a new leaf,** after `cluster accept-archive`. Its binding had been overwritten on two replicas, whose indexes lacked it, and its block was then lost on all three. No leaf was reused. | None: that is [the command's stated effect](../docs/storage.md#records-from-before-release-040). The checker excuses only `accept-lost-records`, so it still fails such a seed. | |
+| 400076824 | The check of S1 failed, although every store held the ceiling. An interrupted recovery with a fast clock had claimed a higher epoch of the same generation, in stores that were emptied since. The checker takes that claim for the latest set. | None; the checker is wrong. | |
+| 400092500 | A replica lost its disk 1.1 s after an isolation of it and a peer had ended. That peer had not reached its store again, so the status named H10's wait. The checker allows this for 5 s after a store's failure, but does not count the isolation of a replica as one. | None. The run ends at the report, so that the wait ends by itself is inferred. | |
+
+The first two pass on b46ae378 with their fixes.
+
+The operator's new rescue, `replaced_generations`, ran in 178 of these seeds, where four of the earlier 100,000 had needed it. It acts at once, so it can hide a failure to recover by other means in those runs.
+
+## Two failures of fixed tests
+
+**A follower wrote a new generation's mark to its head in the old stores,** as in seed 300052476. It got the first entries before the placement was applied. That also made `generation_needs_no_write_access_to_the_old_stores` fail at times.
+A replica now writes a generation's vote or mark only once it has applied that generation, or once its head or a record shows that the generation uses this store (`generation_writes_no_head_in_the_old_stores`).
+
+**Seed 35 failed after other changes had shifted it,** for two reasons.
+
+- One peer could read an uncertified tree that the leader had lost, probably by its [proofs](bug-lost-block.md), and could not supply it. The skip needed every replica's report; one replica's reports now suffice after 20 s (`finds_a_loss_sooner_if_every_replica_reports_it`).
+  Dropping the proofs of blobs would also have made the replicas agree, but loses admin actions and certificates.
+- A disputed leaf whose stored hashes were lost got no verdict, and started no check of its tree (`skips_a_faulty_tree_whose_disputed_leaf_no_replica_can_judge`).
