@@ -1,0 +1,58 @@
+# A request index whose cost does not grow with age
+
+## Problem
+
+Release 0.4.0 stops merging runs at 32 GiB. A new request probes one filter per such run, all those filters must be in memory, and an old retry reads the disk on the applier.
+On a synthetic history of half a year (1.3 TB, 8 keys), its applier took 16 to 18 µs per binding instead of 7, and the rate fell from 77,000-113,000/s to 21,000-38,000/s (one run, busy machine).
+Ten years have 4.5 x 10^10 bindings, and 104 GB of filters. In 8 GB they get 1.4 bits each, so most keys must do with a read.
+
+## Options
+
+The figures in this table are computed, and only the last option was built.
+
+| option | why not |
+|---|---|
+| Merge runs without a limit | One merge rewrites terabytes, and the filters still do not fit. |
+| Move the runs' request tables into partitions | Placeholders, the prefix's check and a search without a key need them. A copy takes 9 bytes per binding. |
+| Partitions by key, then by hash | Runs are sorted by hash, so each group of keys needs a pass over every run: 64 to 2,000 passes over 400 GB for a conversion. |
+| Add runs of 2 GiB to the partitions | Each would rewrite 135 GB for 25 million bindings. |
+| **Partitions by hash, sorted by key inside, with a fingerprint and a run's number** | 3 bytes per binding. A conversion reads each run once, and a damaged partition needs only its own range. |
+
+## Design
+
+[The manual](../docs/request-index.md) describes the result. These decisions keep it safe:
+
+- A partition names each run by a hash of its footer, which now covers the table of requests. It covers only runs with that hash, and lookups search all others.
+  So there is no manifest, and a missing, half-split, outdated or foreign partition costs only time.
+- A key's filter is built from its pages when the key is hot, and covers a length of the archive, not a set of files. It outlasts the partitions' merges.
+- The result of a probe is cached as "no binding below this offset". The leader's entry then searches only the newer records.
+- A deferred retry gets the verdict `Replay`, as after a failed lookup, so no replica takes it for unbound. The check of a logged binding (D1) is never deferred.
+
+A signer's batch mixes teams and has one reply, so a slow retry must leave its batch. Deferring every old retry would cost a lone one a second round trip, hence the short wait with a share per team.
+
+`tests/archive/partitions.rs` of `leafsign-storage` counts one read per new request at two ages, and loses power at each step of a split. Every fifth simulator seed has tiny partitions.
+
+## Results
+
+The manual has the figures at ten years. Against the targets:
+
+| target | result |
+|---|---|
+| A hot key at half a million bindings a second | Missed: 213,000/s, which is 74% of the same run's new ledger |
+| 100,000/s over 64 keys | Missed with the scaled budget: 48,000/s. With the default budget, which the thinned keys fit in, 103,000/s. |
+| p99 within 5 ms of a new ledger's | Missed: 77 against 10 ms, and 17 ms in the run with the default budget |
+| 8 GB of memory | Not measured at full size. The largest RSS was 1.6 GB, with one full key. |
+| A quiet team's p99 at most doubles beside old retries | Not shown |
+
+The applier's CPU time does not explain the misses: 6.6 µs per binding would allow 150,000/s. It waits for the reads, and three replicas read about 100 MB/s each from the disk that also took their logs' syncs.
+That the disk was the limit is a guess; no run had a disk per replica. The changes were not timed one by one.
+
+The first `retry-run` gave a quiet p99 of 23 and 126 ms without and with retries on release 0.4.0, and of 24 and 83 ms on this one (one run each, busy machine, dev build against a release build).
+It retried mostly the latest chunk, which a replica assumes to be in the page cache, so it hardly reached the read pool. The corrected program needs over 70 s, and all six of its runs hit the benchmark's timeout of 70 s before that row had ended.
+
+## What is left
+
+- The applier waits for the page reads of new requests. It could start those of the next entries first.
+- A full run keeps its filters on disk, so the index grows from about 26 to 29 bytes per binding.
+- At the start, a run with a damaged footer still discards all later runs, which at that age takes days to rebuild.
+- `age-ledger` has not been compared with a real fill. A real one reaches its first partition only at 32 GiB per replica.
