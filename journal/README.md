@@ -19,6 +19,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [One protocol version in the running ledger](single-version.md).
 - [One migration for older data](migration.md).
 - [Upgrades](upgrades.md): wire and cluster versions. Operation below cluster version 4 is **replaced** by the two entries above.
+- [Replaying 0.1.0's log over an overwritten binding](released-tail.md).
+- [Migrating disks that have all damaged one recent record](unindexed-migration.md).
+- [Importing keys of other signers](key-import.md).
 
 ## Consensus and the ledger
 
@@ -33,6 +36,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [The ledger's apply task](ledger-apply.md).
 - [Bounds at ten times the size](bounds.md). Its figures beside floods are **replaced** by the next entry.
 - [A quiet team beside a flood](quiet-teams.md): where its requests waited.
+- [Six replicas, two per region](even-voters.md).
+- [Changing the replicas of a running cluster](replica-changes.md).
+- [Changing the stores by joint majorities](store-changes.md): modelled, not built.
 
 ## Storage, stores and backups
 
@@ -47,6 +53,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [Passing a record that is lost with its index](lost-indexes.md).
 - [Accepting what psql accepts](libpq-compatibility.md).
 - [Backups that can be trusted](backups.md).
+- [A request index whose cost does not grow with age](request-partitions.md).
+- [Resuming a catch-up](catch-up-resumption.md).
+- [Voting before the history has arrived](partial-copies.md): modelled, not built.
 
 ## Links
 
@@ -69,6 +78,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [The signer under overload](signer-overload.md). Its rule for refusal is **replaced** by [admission](signer-admission.md).
 - [The tail of a local cluster](local-latency.md).
 - [Latency on one machine](loopback-latency.md). Its scheduler is **replaced** by [CPU time](signer-cpu.md).
+- [Building trees in advance](prebuilt-trees.md).
+- [The signer against its roofline](signer-roofline.md), with built trees.
+- [Refusing requests before the HTTP library](shedding.md).
 
 ## Clients and operators
 
@@ -82,6 +94,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [What a sealed ledger advises](seal-advice.md).
 - [Running nodes](node-operations.md): replacement, revocation and the allocator.
 - [Revocations that survive a restored authority](revocations.md).
+- [Signing a stream of millions of messages](bulk-signing.md).
+- [Unsealing on call, and public keys while sealed](sealed-reads.md).
 
 ## Checks and reviews
 
@@ -104,6 +118,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Review of the checks that changed with the fixes](changed-checks.md).
 - [Review of the checks that changed for 0.5.0](changed-checks-0.5.0.md), with a test of marks, clocks and store identities.
 - [Assumptions about libraries and the file system](library-assumptions.md).
+- [A check of later fixes, and of `key import`](fix-check-0.5.0.md).
+- [Both copies of a cloned cluster can seal](split-clones.md).
 
 ## Measurements and releases
 
@@ -114,6 +130,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Figures of release 0.2.0](release-0.2.0.md). **Replaced** by those of [0.3.0](release-0.3.0.md).
 - [Figures of release 0.1.0](release-0.1.0.md). **Replaced** by those of [0.2.0](release-0.2.0.md).
 - [The baseline](baseline.md), and what changed until 0.1.0.
+- [Load generators that send real requests](real-requests.md).
 
 ## Bugs
 
@@ -184,3 +201,5 @@ Each entry records one design decision: the problem, the options with their numb
 - [A follower with a blocked applier could run out of memory](bug-unbounded-applier-queue.md).
 - [A store write counted although it was not saved](bug-unsaved-store-write.md).
 - [Three verifiers accepted what they must refuse](bug-verifiers-accepted-too-much.md).
+- [A backup kept bytes that the ledger had corrected](bug-backup-keeps-old-bytes.md).
+- [One damaged record lost its whole block](bug-lost-block.md).
