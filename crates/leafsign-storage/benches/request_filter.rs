@@ -21,7 +21,6 @@ use report::{BATCH_ITEM_COUNT, COLUMNS, format_row};
 use terms::{HASH_BITS, REMAINDER_BITS};
 
 const BATCH_COUNT: u64 = 2000;
-/// As in `Archive::prefetch_bindings`.
 const PREFETCH_BATCH_ITEM_COUNT: usize = 64;
 /// With UUIDs as request IDs.
 const BINDINGS_PER_CHUNK: u64 = (8 << 20) / 104;

@@ -208,9 +208,6 @@ impl Archive {
         Ok(index.prepare_lookups(lookups)? && index.is_complete(&self.writer))
     }
 
-    /// Has no effect, since [`Self::prepare_lookups`] precedes each entry.
-    pub fn prefetch_bindings<'a>(&self, _requests: impl IntoIterator<Item = (u32, u64, &'a str)>) {}
-
     pub fn has_deferred_lookups(&self) -> bool {
         self.index.lock().has_deferred()
     }
