@@ -42,7 +42,7 @@ The number of a generation is always true: the operator repeats it only on the s
 | Repeats a move | It is unfinished. | |
 | Empties a move's destination | The faults have ended, and the move is refused because another history has used it. | `emptied_destinations` |
 | Erases a replica's disk, once; the 45 s start again | At cluster version 4, it reports a record that is lost with its index, an index file was damaged, and no replica that has applied as much has the record. | `removed_unindexed_archives` |
-| Stops every node and starts a generation, once; the 45 s start again | The leader serves, its status shows a later generation, and a replica's log or head has an entry of a later one. A mere claim does not count. | `replaced_generations` |
+| Stops every node and starts a generation, once; the 45 s start again | The 45 s have passed without a recovery. The leader serves, its status shows a later generation, and a replica's log or head has an entry of a later one. A mere claim does not count. | `replaced_generations` |
 | Accepts lost records | The leader reports them, and an index file was damaged. | `loss_acceptances` |
 | Restarts a replica | It has exited, or its disk still fails when the faults end. One that exits for its version gets the current build. | `replica_stopped_by_*` |
 

@@ -38,7 +38,8 @@ impl World {
             // The recovery from these actions starts only now.
             if self.remove_unindexed_archives(&mut erased_slots)
                 || self.resolve_failed_verification()?
-                || self.replace_superseded_generation(&mut is_generation_replaced)
+                || (self.now_ms >= deadline_ms
+                    && self.replace_superseded_generation(&mut is_generation_replaced))
             {
                 deadline_ms = self.now_ms + RECOVERY_TIMEOUT_MS;
             }
