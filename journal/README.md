@@ -54,6 +54,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Accepting what psql accepts](libpq-compatibility.md).
 - [Backups that can be trusted](backups.md).
 - [A request index whose cost does not grow with age](request-partitions.md).
+- [Compact records, packed requests and the applier](compact-records.md).
+- [Periodic work that grew with the history or the keys](periodic-work.md).
 - [Resuming a catch-up](catch-up-resumption.md).
 - [Voting before the history has arrived](partial-copies.md): modelled, not built.
 

@@ -147,6 +147,7 @@ impl PartitionSet {
     }
 
     /// Yields each hash range of the set's depth.
+    #[cfg(feature = "synthetic")]
     pub fn list_ranges(&self) -> impl Iterator<Item = HashRange> {
         (0..self.slots.len() as u64).map(|number| HashRange { depth: self.get_depth(), number })
     }
