@@ -34,3 +34,27 @@ Not compared: the scripted Raft tests, the simulator's removed exemptions, and t
 
 Two more bugs were found by reading, and reproduced on the state alone. Both need two restores with the same tag ([calls](call-clock.md)): one is fixed, and one is open.
 The full ledger's unlogged refusal was read, and ran only in the simulator. A signer that reaches just one replica does not start, unlike that of 0.4.0; that is the price of the rule for revocations.
+
+## Models, recovery plans, unit tests and the independent check
+
+This review is model-made, and independent of the changes. It read the differences from 0.4.0, and ran no test.
+
+| tests | verdict |
+|---|---|
+| Models `timeline`, `lineage`, `retirement` and `switch`, and the receipts and clocks of `restore` | Gone with their state. Judged by their lists of mutants. |
+| The rest of `restore` | `cold_start` keeps nine mutants and one limit. Three of the mutants cite rule S10, which `docs/safety.md` no longer has. |
+| Models `kept_history` and `records` | Moved or renamed, with the same bounds and mutants. |
+| Plans: receipts, stop times, the refill of most stores, repeated ballots and marks after a seal | Gone with their state. |
+| Plans: restores in any order, and stores that are empty or went back | As strict: they assert each generation's exact leaves. The sequence has three generations, where it had seven restores. |
+| Plans: the dry run with a missing key, void bindings, and a second upgrade of 0.1.0 | Cluster tests cover them, in `recovery_key_losses.rs` and `upgrade/`. |
+| `never_certifies_a_tree_again_that_release_0_1_0_certified_ahead`, and the restore of 0.1.0 by time | Gone: the keys of such a backup never sign. |
+| `upgrade_gives_replicas_with_different_known_commits_the_same_state` | No direct replacement was found. |
+| Consensus | Stricter: H10 always applies. The removed test of its suspension went with that mode. |
+| Reservations and state | The tests of the lineage, the timeline and recorded seals went with their state. Those of formats are as strict. `migration/void/tests.rs` replaces the two expected failures of damaged records. |
+| The signer's core | Same assertions. Three set-ups advance 35 ms instead of 5 ms after a clock gap. |
+| The client's three tests with signers of 0.3.0 | That state is gone, but **weaker**: no test checks that a change uses the `Leafsign-Operation` authorization scheme, which still protects it from a gateway that drops the header. `lost_reply_creates_no_second_token` covers the lost reply. |
+| The independent check | Stricter: it adds `P1-sector`, and drops the exemptions for void bindings, cold starts and the skip by time. The permanent loss of two stores is left to `key-losses`. |
+| `leader_whose_entries_do_not_commit_hands_over` | As strict if nothing commits. Otherwise **looser**: the 7 s start again once, at the first applied entry, so the total limit is 14 s. The fault lasts 15 s, so its end cannot make the test pass. |
+| `grow_archive` | Same assertions. Each request still has 2 KiB of annotations, which now differ between requests. |
+
+Not compared: the bodies of the removed models and of the lineage's, the timeline's and the recorded seals' unit tests.
