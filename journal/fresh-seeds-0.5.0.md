@@ -84,3 +84,7 @@ A replica now writes a generation's vote or mark only once it has applied that g
 - One peer could read an uncertified tree that the leader had lost, probably by its [proofs](bug-lost-block.md), and could not supply it. The skip needed every replica's report; one replica's reports now suffice after 20 s (`finds_a_loss_sooner_if_every_replica_reports_it`).
   Dropping the proofs of blobs would also have made the replicas agree, but loses admin actions and certificates.
 - A disputed leaf whose stored hashes were lost got no verdict, and started no check of its tree (`skips_a_faulty_tree_whose_disputed_leaf_no_replica_can_judge`).
+
+## The seeds from 500000000
+
+20,000 ran on commit 89c55d63, which has compact records, the partitioned index and trees in advance. None failed.

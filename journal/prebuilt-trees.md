@@ -33,3 +33,18 @@ One run of a debug build on a loaded machine, with 10,000 built trees of `h10w1`
 | Checkpoint | 2 KB | 136 KB |
 
 Two signers built them in 86 s, and `key status` then took 15 ms. Catch-ups and restores were not timed with them.
+
+## The gain
+
+`signer-run` with `--prebuilt-leaves 80000`, on an idle AMD EPYC without AVX-512, on loopback. Three alternating runs of 780e8d3 and 5fc15647; no request failed. The prebuilt leaves took a further 175 µs each in advance.
+
+| | 780e8d3 | 5fc15647 |
+|---|---|---|
+| One saturated signer of two cores, 5 s: µs per signature | 323, 347, 334 | 233, 238, 243 |
+| Leaves built per signature meanwhile | 0.50, 0.52, 0.52 | 0, 0.06, 0 |
+| A step to 12,000/s on six signers and four keys, 6 s: µs per signature | 721, 715, 739 | 654, 631, 658 |
+| Leaves built per signature meanwhile | 1.56, 1.83, 1.40 | 1.07, 1.11, 1.07 |
+| p99 in ms | 33, 33, 38 | 34, 34, 34 |
+
+The saturated gain of 1.4 times is low, since 780e8d3 also lives on its built trees in so short a run.
+The step was a poor experiment: 80,000 leaves are about what the ordinary lookahead wants at that rate, so the signers built anyway. With 300,000 on one key, in one run on another and busier machine, they built none, and took 356 µs per signature.
