@@ -122,6 +122,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Assumptions about libraries and the file system](library-assumptions.md).
 - [A check of later fixes, and of `key import`](fix-check-0.5.0.md).
 - [Both copies of a cloned cluster can seal](split-clones.md).
+- [Compact records, the index and backups on real processes](storage-check.md).
 
 ## Measurements and releases
 
