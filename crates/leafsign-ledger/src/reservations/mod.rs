@@ -27,6 +27,7 @@ mod placement;
 mod record;
 mod record_set;
 mod record_write;
+mod recorded_controls;
 mod replica_layout;
 mod seal;
 mod seal_write;
@@ -57,6 +58,7 @@ pub use self::record::{
 };
 pub use self::record_set::{RecordSet, RecordState};
 pub use self::record_write::{CreationRule, RecordWrite};
+pub use self::recorded_controls::{RecordedControls, Revision};
 pub use self::seal::Seal;
 pub use self::seal_write::SealWrite;
 pub use self::store_id::{compute_store_id, compute_store_ids};

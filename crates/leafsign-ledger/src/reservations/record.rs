@@ -19,6 +19,7 @@ use super::envelope::{
     FormatError, TAG_BYTES, append_tag, split_version, start_object, verify_tag,
 };
 use super::lineage::Format2Fields;
+use super::recorded_controls::RecordedControls;
 
 const HEADER_BYTES: usize = 640;
 
@@ -98,6 +99,8 @@ pub struct RecordedKey {
     pub name: CompactString,
     pub seed_id: Option<SeedId>,
     pub sectors: Option<RecordedSectors>,
+    /// Only format 3 has them.
+    pub controls: Option<Box<RecordedControls>>,
 }
 
 /// A key's sectors, and the epoch that wrote them.
@@ -152,7 +155,7 @@ impl RecordedKey {
     }
 
     pub fn from_ceiling(id: CeilingId, ceiling: u64) -> Self {
-        Self { id, ceiling, name: "".into(), seed_id: None, sectors: None }
+        Self { id, ceiling, name: "".into(), seed_id: None, sectors: None, controls: None }
     }
 
     /// Returns the name by which an operator refers to the key.
@@ -237,8 +240,8 @@ impl Record {
         }
     }
 
-    /// Raises each ceiling to at least that in `keys`, keeps the sectors of the highest epoch and all
-    /// other keys, and returns whether that changed the record's bytes.
+    /// Raises each ceiling to at least that in `keys`, keeps the sectors of the highest epoch, the strictest
+    /// controls and all other keys, and returns whether that changed the record's bytes.
     pub fn merge_keys(&mut self, keys: impl IntoIterator<Item = RecordedKey>) -> bool {
         let (key_count, mut is_changed) = (self.keys.len(), false);
         self.keys.extend(keys);
@@ -261,6 +264,12 @@ impl Record {
             if added.sectors.map(|it| it.epoch) > kept.sectors.map(|it| it.epoch) {
                 is_changed |= self.format == RecordFormat::V3;
                 kept.sectors = added.sectors;
+            }
+            if let Some(added) = &added.controls {
+                let controls = kept.controls.get_or_insert_default();
+                let merged = controls.merge(**added);
+                is_changed |= merged != **controls && self.format == RecordFormat::V3;
+                **controls = merged;
             }
             true
         });

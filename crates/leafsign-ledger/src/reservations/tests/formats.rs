@@ -45,6 +45,7 @@ fn create_record() -> Record {
             name: "firmware".into(),
             seed_id: Some(SeedId([2; 8])),
             sectors: Some(create_sectors(MAX_EPOCH, 896)),
+            controls: Some(Box::new(RecordedControls { is_retired: true, ..Default::default() })),
         }],
         set_number: 3,
         successor_urls: Some(vec!["s3://bucket/prefix".into()]),
@@ -169,6 +170,25 @@ fn keeps_the_sectors_of_the_highest_epoch() {
     assert_eq!(record.keys, [create_key(2, 900)]);
     assert!(record.merge_keys([create_key(3, 850)]));
     assert_eq!(record.keys, [create_key(3, 850)]);
+}
+
+#[test]
+fn never_lowers_the_controls_of_a_key() {
+    let create_key = |max_required_approvals, index, is_retired| RecordedKey {
+        controls: Some(Box::new(RecordedControls {
+            max_required_approvals,
+            quorum_revision: Some((ORIGIN, index)),
+            retirement_revision: None,
+            is_retired,
+        })),
+        ..RecordedKey::from_ceiling(CeilingId([1; 7]), 0)
+    };
+    let mut record = Record::default();
+    assert!(record.merge_keys([RecordedKey::from_ceiling(CeilingId([1; 7]), 0)]));
+    assert!(record.merge_keys([create_key(2, 10, true)]));
+    assert!(!record.merge_keys([create_key(1, 9, false)]));
+    assert!(record.merge_keys([create_key(0, 11, false)]));
+    assert_eq!(record.keys, [create_key(2, 11, true)]);
 }
 
 #[test]

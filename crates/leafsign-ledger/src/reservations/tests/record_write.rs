@@ -107,6 +107,7 @@ fn merges_with_a_write_that_it_has_not_seen() {
         name: "other".into(),
         seed_id: None,
         sectors: None,
+        controls: None,
     }]);
     fixture.set_stored(0, other.clone());
     assert!(fixture.write_record(create_record(20), CreationRule::Never).is_complete());
