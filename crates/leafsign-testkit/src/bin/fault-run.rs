@@ -110,6 +110,7 @@ fn main() -> ExitCode {
         }
     };
     println!("{report}");
+    print_first_seconds(&report);
     print_slowest_requests(&report);
     let pauses: Vec<_> =
         list_liveness_violations(&report).filter(|_| has_healthy_majority).collect();
@@ -129,6 +130,14 @@ fn run_schedule(config: RunConfig, steps: &[Step], recovery_time: Duration) -> R
     run.start_load();
     run.run_schedule(steps, recovery_time);
     run.finish()
+}
+
+/// Prints each region's p99 in the first seconds after the step from idle.
+fn print_first_seconds(report: &Report) {
+    for (region, seconds) in &report.seconds {
+        let values: Vec<_> = seconds.iter().take(10).map(|second| second.p99_ms.round()).collect();
+        println!("p99 in ms of the first seconds, {region}: {values:?}");
+    }
 }
 
 /// Prints each region's slowest request from each fault's second until the next fault's.

@@ -1,5 +1,6 @@
 //! One node's files.
 
+use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
@@ -18,6 +19,8 @@ pub struct Node {
     pub data_dir: PathBuf,
     pub(super) binary: PathBuf,
     hosts_path: Option<PathBuf>,
+    /// Empty for the cores of the caller.
+    cores: Vec<usize>,
     process: Process,
 }
 
@@ -34,6 +37,7 @@ impl Node {
             data_dir: directory.join("data").join(name),
             binary: binary.to_owned(),
             hosts_path: None,
+            cores: Vec::new(),
             process: Process::new(name, directory.join(format!("{name}.log"))),
         }
     }
@@ -56,6 +60,11 @@ impl Node {
         std::fs::write(path, hosts).unwrap();
     }
 
+    /// Makes later processes run only on `cores`.
+    pub fn set_cores(&mut self, cores: &[usize]) {
+        self.cores = cores.to_vec();
+    }
+
     /// Starts the process, without waiting for it to be ready.
     pub fn start(&self) {
         self.spawn(&mut self.create_command());
@@ -64,13 +73,19 @@ impl Node {
     /// Returns the command that [`Self::start`] runs.
     pub fn create_command(&self) -> Command {
         let (role, _) = self.name.split_once('-').expect("a name starts with its role");
-        let mut command = Command::new(&self.binary);
+        let mut words: Vec<OsString> = Vec::new();
         if let Some(hosts_path) = &self.hosts_path {
-            command = Command::new("unshare");
-            command.args(["--mount", "sh", "-c", r#"mount --bind "$0" /etc/hosts && exec "$@""#]);
-            command.args([hosts_path, &self.binary]);
+            let script = r#"mount --bind "$0" /etc/hosts && exec "$@""#;
+            words.extend(["unshare", "--mount", "sh", "-c", script].map(OsString::from));
+            words.push(hosts_path.into());
         }
-        command.args([role, "--config"]).arg(&self.config_path);
+        if !self.cores.is_empty() {
+            let cores: Vec<_> = self.cores.iter().map(usize::to_string).collect();
+            words.extend(["taskset", "--cpu-list", &cores.join(",")].map(OsString::from));
+        }
+        words.push(self.binary.clone().into());
+        let mut command = Command::new(&words[0]);
+        command.args(&words[1..]).args([role, "--config"]).arg(&self.config_path);
         command
     }
 

@@ -5,10 +5,12 @@
 //! cut, because ordinary clients avoid exactly the signers whose answers matter most.
 //! Every call blocks, and panics on failure.
 
+mod config;
 mod link_faults;
 mod memory_copy;
 pub mod network;
 pub mod overload;
+mod prebuilding;
 pub mod scenarios;
 pub mod schedule;
 mod stores;
@@ -20,7 +22,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use clap::builder::RangedU64ValueParser;
 use leafsign_bench::check::{CheckOptions, Checker, Fault};
 use leafsign_bench::load::{LoadOptions, prefer_region, run_load};
 use leafsign_bench::report::Report;
@@ -28,14 +29,15 @@ use leafsign_bench::workload::{Workload, WorkloadSpec};
 use leafsign_client::{Client, ClientConfig};
 use leafsign_process::SystemClock;
 use leafsign_protocol::admin::KeyStatus;
-use leafsign_protocol::http::DEFAULT_PARAMS;
 use leafsign_protocol::operator::{ReplicaStatus, Role};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
 
-use self::network::{Loss, Network};
+pub use self::config::RunConfig;
+use self::network::Network;
 pub use self::stores::StoreKind;
 use self::stores::Stores;
 use crate::cluster::{Cluster, ClusterBuilder, Node, wait_until};
@@ -45,47 +47,6 @@ const ROUND_TRIPS_MS: [[u64; 3]; 3] = [[0, 65, 80], [65, 0, 140], [80, 140, 0]];
 const THREADS_PER_RUNTIME: usize = 4;
 const PROBES_PER_SECOND: f64 = 4.0;
 const MAX_RUN_TIME: Duration = Duration::from_secs(86_400);
-
-/// The cluster and its load.
-#[derive(Clone, Debug, clap::Args)]
-pub struct RunConfig {
-    /// The `leafsign` binary
-    #[arg(long, default_value = "target/release/leafsign")]
-    pub binary: PathBuf,
-    /// Of the arrivals and of the choice of faults and nodes; timing is not reproducible
-    #[arg(long, default_value_t = 1)]
-    pub seed: u64,
-    #[arg(long, default_value_t = 5, value_parser = RangedU64ValueParser::<usize>::from(3..))]
-    pub replicas: usize,
-    /// At least one per region
-    #[arg(long, default_value_t = 60, value_parser = RangedU64ValueParser::<usize>::from(3..))]
-    pub signers: usize,
-    #[arg(long, default_value_t = 2)]
-    pub signer_threads: usize,
-    /// Signatures per second from all regions together
-    #[arg(long, default_value_t = 12_000.0)]
-    pub rate: f64,
-    #[arg(long, default_value_t = 16)]
-    pub keys: usize,
-    #[arg(long, default_value = DEFAULT_PARAMS)]
-    pub params: String,
-    /// Seconds after which a cold key becomes the hottest
-    #[arg(long, default_value_t = 100)]
-    pub hot_key_period: u64,
-    /// Keep the whole signature of one request in this many
-    #[arg(long, default_value_t = 200)]
-    pub keep_every: u64,
-    /// A line for each replica's configuration, such as 'follower_commit = false'
-    #[arg(long, default_value = "")]
-    pub ledger_toml: String,
-    #[arg(long, default_value = "s3")]
-    pub stores: StoreKind,
-    #[command(flatten)]
-    pub loss: Loss,
-    /// Save report.json, faults.json and the nodes' logs here
-    #[arg(long)]
-    pub output_directory: Option<PathBuf>,
-}
 
 pub struct FaultRun {
     pub cluster: Cluster,
@@ -108,36 +69,18 @@ pub struct FaultRun {
     _stores: Stores,
 }
 
-impl RunConfig {
-    /// Returns a cluster and a load that two cores can carry.
-    pub fn for_test(binary: impl Into<PathBuf>, seed: u64) -> Self {
-        Self {
-            binary: binary.into(),
-            seed,
-            replicas: 3,
-            signers: 6,
-            signer_threads: 1,
-            rate: 150.0,
-            keys: 3,
-            params: "h10w2/h10w2".into(),
-            hot_key_period: 10,
-            keep_every: 1,
-            ledger_toml: String::new(),
-            stores: StoreKind::Directory,
-            loss: Loss { loss_percent: 0.1, ..Loss::default() },
-            output_directory: None,
-        }
-    }
-}
-
 impl FaultRun {
     /// Starts the cluster and creates the workload. [`Self::start_load`] comes next.
     pub fn start_cluster(config: RunConfig) -> Self {
         crate::raise_open_file_limit();
         eprintln!("{config:?}");
+        let signer_cores = match config.has_pinned_signers {
+            true => reserve_cores(config.signers * config.signer_threads),
+            false => Vec::new(),
+        };
         let network = Network::enter_namespace();
         let runtime = create_runtime();
-        let stores = Stores::start(config.stores);
+        let stores = Stores::start(config.stores, config.replicas);
         let mut cluster = stores
             .configure_cluster(ClusterBuilder::new(&config.binary))
             .ledger_count(config.replicas)
@@ -149,6 +92,19 @@ impl FaultRun {
                 network.add_link(from, &to, address, get_round_trip(from, &to))
             })
             .create_files();
+        for (signer, cores) in
+            cluster.signers.iter_mut().zip(signer_cores.chunks(config.signer_threads))
+        {
+            signer.set_cores(cores);
+        }
+        // Only an even count needs the regions, and release 0.4.0 cannot read the field.
+        if config.replicas.is_multiple_of(2) {
+            let get_name = |node: &Node| REGIONS[get_region(&node.name)];
+            let regions: Vec<_> = cluster.ledgers.iter().map(get_name).collect();
+            for ledger in &cluster.ledgers {
+                ledger.edit_config([("regions", regions.clone().into())]);
+            }
+        }
         let link_clients = |signer: &Node| {
             let addresses = [0, 1, 2].map(|region| {
                 let from = format!("clients-{region}");
@@ -199,9 +155,12 @@ impl FaultRun {
 
     /// Starts the regions' load generators and the probes; times count from here.
     pub fn start_load(&mut self) {
+        self.build_trees_in_advance();
         for (region, label) in REGIONS.into_iter().enumerate() {
             let options = LoadOptions {
                 label: label.into(),
+                traffic: self.config.traffic,
+                new_connection_share: self.config.new_connection_share,
                 verifier_count: (self.config.rate / 6000.0).ceil() as usize,
                 ..LoadOptions::new(self.config.rate / REGIONS.len() as f64, MAX_RUN_TIME)
             };
@@ -353,6 +312,17 @@ impl Drop for FaultRun {
 pub fn get_region(name: &str) -> usize {
     let number = name.rsplit('-').next().and_then(|number| number.parse::<usize>().ok());
     number.expect("a node's name ends in its number") % REGIONS.len()
+}
+
+/// Takes `core_count` cores from the calling thread, and from the threads and processes that it starts later.
+fn reserve_cores(core_count: usize) -> Vec<usize> {
+    let mut allowed = sched_getaffinity(None).unwrap();
+    let cores: Vec<_> =
+        (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).take(core_count).collect();
+    cores.iter().for_each(|core| allowed.unset(*core));
+    assert!(allowed.count() > 0, "pinning the signers needs more than {core_count} cores");
+    sched_setaffinity(None, &allowed).unwrap();
+    cores
 }
 
 fn create_runtime() -> Runtime {

@@ -25,7 +25,7 @@ pub enum StoreKind {
     None,
 }
 
-/// The servers `store-0` to `store-2`, if the run has any. Dropping it ends them.
+/// The servers `store-0`, `store-1` and so on, if the run has any. Dropping it ends them.
 pub(super) struct Stores {
     kind: StoreKind,
     servers: Vec<Server>,
@@ -39,8 +39,8 @@ struct Server {
 }
 
 impl Stores {
-    pub fn start(kind: StoreKind) -> Self {
-        let start_server = |region| {
+    pub fn start(kind: StoreKind, replica_count: usize) -> Self {
+        let start_server = |index| {
             let (address, url, process): (_, _, Box<dyn Send + Sync>) = match kind {
                 StoreKind::Postgres => {
                     let server = PostgresServer::start();
@@ -59,9 +59,10 @@ impl Stores {
                 }
                 StoreKind::Directory | StoreKind::None => return None,
             };
-            Some(Server { name: format!("store-{region}"), address, url, _process: process })
+            Some(Server { name: format!("store-{index}"), address, url, _process: process })
         };
-        Self { kind, servers: (0..REGIONS.len()).filter_map(start_server).collect() }
+        let count = if replica_count == 2 * REGIONS.len() { replica_count } else { REGIONS.len() };
+        Self { kind, servers: (0..count).filter_map(start_server).collect() }
     }
 
     pub fn configure_cluster<'a>(&self, builder: ClusterBuilder<'a>) -> ClusterBuilder<'a> {

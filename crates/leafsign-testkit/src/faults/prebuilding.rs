@@ -1,0 +1,45 @@
+//! Announces a run's load, as an operator does before a release day.
+
+use std::time::{Duration, Instant};
+
+use leafsign_bench::traffic::{DEFAULT_SKEW, KeyDistribution};
+use leafsign_protocol::admin::KeyUpdate;
+
+use super::FaultRun;
+
+const SAMPLE_COUNT: u32 = 100_000;
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+impl FaultRun {
+    /// Returns once each key has built the leaves that the load uses in `prebuilt_seconds`.
+    pub(super) fn build_trees_in_advance(&self) {
+        let config = &self.config;
+        if config.prebuilt_seconds == 0
+            || self.cluster.run_command(["--version"]).contains(" 0.4.0")
+        {
+            return;
+        }
+        let duration = Duration::from_secs(config.prebuilt_seconds);
+        let hot_key_period = Duration::from_secs(config.hot_key_period);
+        let distribution = KeyDistribution::new(config.keys, DEFAULT_SKEW, hot_key_period);
+        let mut leaf_counts = vec![0.0; config.keys];
+        for index in 0..SAMPLE_COUNT {
+            let key_index =
+                distribution.draw_key(duration * index / SAMPLE_COUNT, &mut rand::rng());
+            leaf_counts[key_index] +=
+                config.rate * duration.as_secs_f64() / f64::from(SAMPLE_COUNT);
+        }
+        for (key, leaf_count) in self.workload.keys.iter().zip(leaf_counts) {
+            let update =
+                KeyUpdate { prebuilt_leaves: Some(leaf_count as u64), ..KeyUpdate::default() };
+            self.runtime.block_on(self.admin.update_key(&key.name, &update)).unwrap();
+        }
+        let started_at = Instant::now();
+        while self.list_keys().iter().any(|key| key.built_leaves < key.prebuilt_leaves) {
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        let built_count: u64 = self.list_keys().iter().map(|key| key.built_leaves).sum();
+        let seconds = started_at.elapsed().as_secs_f64();
+        eprintln!("{built_count} leaves are built in advance, after {seconds:.0} s");
+    }
+}
