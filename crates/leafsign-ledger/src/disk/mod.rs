@@ -21,11 +21,11 @@ use serde::{Deserialize, Serialize};
 pub use self::copy::CopyProgress;
 pub use self::log_version::find_log_version;
 pub use self::quarantine::{
-    HistoryEpochs, list_renamed_files, remove_copied_files, remove_replaced_files,
-    rename_discarded_segments, return_copied_segments,
+    HistoryEpochs, has_quarantined_files, list_renamed_files, remove_copied_files,
+    remove_replaced_files, rename_discarded_segments, return_copied_segments,
 };
-use self::quarantine::{has_quarantined_files, quarantine_files, revert_quarantine};
-pub use self::replacement::replace_entries;
+use self::quarantine::{quarantine_files, revert_quarantine};
+pub use self::replacement::{erase_entries, replace_entries};
 use self::upgrade::OldDataPolicy;
 pub use self::upgrade::migrate_directory;
 use crate::ReplicaError;

@@ -25,6 +25,17 @@ pub fn replace_entries(
     finish_replacement(file_system, files)
 }
 
+/// Removes every byte of the entries before `next_index`, which the checkpoint file covers.
+pub fn erase_entries(
+    file_system: &dyn FileSystem,
+    files: &mut RaftLog,
+    next_index: u64,
+) -> Result<(), ReplicaError> {
+    // A crash during a replacement leaves this file.
+    file_system.remove_file(&format!("{FILE_NAME}.tmp"))?;
+    Ok(files.erase_before(next_index)?)
+}
+
 pub(super) fn finish_replacement(
     file_system: &dyn FileSystem,
     files: &mut RaftLog,

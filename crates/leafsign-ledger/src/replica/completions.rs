@@ -29,6 +29,9 @@ impl Replica {
             }
             Completion::QuorumEligible => self.eligibility.finish_write(),
             Completion::LogDiscarded => actions.push(Action::Run(Task::Apply(ApplyTask::Discard))),
+            Completion::LogErased { has_quarantined_files } => {
+                self.log_erasure.finish_erasure(has_quarantined_files)
+            }
             Completion::Applied { summary, effects, snapshot } => {
                 self.handle_applied(summary, effects, snapshot, actions)
             }

@@ -61,6 +61,7 @@ impl Replica {
         if self.is_replicating() {
             let next_index = mark.position.index + 1;
             actions.push(Action::Run(Task::Log(LogTask::Purge { next_index })));
+            self.erase_rotated_entries(next_index, actions);
         }
         if self.eligibility.is_eligible() {
             actions.push(Action::Run(Task::Log(LogTask::RepairFiles)));

@@ -188,6 +188,8 @@ pub struct StatusDetails {
     pub challenge: Option<u64>,
     /// The `challenge` of the report in [`StatusReport::echo`].
     pub echoed_challenge: Option<u64>,
+    /// The newest key-encryption key that the sender has loaded, unless that is the first.
+    pub added_key: Option<crate::state::WrappingKeyId>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -44,6 +44,7 @@ mod recovery_routing;
 mod request_routing;
 mod requests;
 mod revocation_routing;
+mod rotation_routing;
 mod seal_advice;
 mod seal_cause;
 mod signer_evidence;
@@ -75,7 +76,7 @@ use self::job_queues::JobQueues;
 use self::key_builds::KeyBuilds;
 use self::known_replicas::KnownReplicas;
 use self::leader::Leader;
-use self::maintenance::{Checkpoints, DiskMonitor, Exports, PrefixVerification, Scrub};
+use self::maintenance::{Checkpoints, DiskMonitor, Exports, LogErasure, PrefixVerification, Scrub};
 use self::marks::Marks;
 use self::messages::{MAX_ENTRY_BYTES, PeerFrame, PeerMessage};
 use self::operator::AwaitedEpoch;
@@ -146,6 +147,7 @@ pub struct Replica {
     backlog: Backlog,
     replies: ReplyQueue,
     checkpoints: Checkpoints,
+    log_erasure: LogErasure,
     exports: Exports,
     scrub: Scrub,
     /// `None` until the applied state has a prefix that needs a verification.
@@ -232,6 +234,7 @@ impl Replica {
             proposal_queue: ProposalQueue::default(),
             backlog: Backlog::default(),
             replies: ReplyQueue::default(),
+            log_erasure: LogErasure::default(),
             exports: Exports::default(),
             key_builds: KeyBuilds::default(),
             awaited_epoch: None,
@@ -375,10 +378,13 @@ impl Replica {
         self.wait_for_claimed_replicas();
         self.answer_awaited_epoch(actions);
         self.propose_revocations();
+        self.request_erasure_checkpoint();
         if matches!(self.phase, Phase::Leading(_)) {
             self.check_evidence(actions);
             let cluster = self.create_cluster_view();
             self.with_leader(actions, |leader, context| leader.run_maintenance(context, &cluster));
+            let common_key = self.find_common_key();
+            self.with_leader(actions, |leader, _| leader.rewrap_next_seeds(common_key));
             self.certify_trees(actions);
         }
         self.place_leadership();

@@ -106,6 +106,7 @@ impl Replica {
             report.regions.0 = Regions::from_names(&self.config.regions);
             report.replicas.0.clone_from(&replicas);
             report.details.0.last_mark = self.find_last_viable_entry();
+            report.details.0.added_key = self.find_added_key();
             report.revocations.0 = self.list_reported_revocations();
             report.details.0.is_prefix_unverified = self.is_prefix_unverified();
             report.details.0.prefix_report = self.prefix.as_ref().and_then(|it| it.get_report());

@@ -311,6 +311,10 @@ impl Peer {
         &self.report.status
     }
 
+    pub fn get_added_key(&self) -> Option<crate::state::WrappingKeyId> {
+        self.report.details.0.added_key
+    }
+
     pub fn find_incarnation(&self) -> Option<IncarnationReport> {
         self.report.incarnation.0
     }

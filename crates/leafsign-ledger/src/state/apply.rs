@@ -315,6 +315,7 @@ impl LedgerState {
                 }
             }
             Decision::AnchorPrefix(anchoring) => self.anchor_prefix(anchoring, records)?,
+            Decision::RewrapSeeds(rewrapping) => self.rewrap_seeds(*rewrapping, records)?,
             Decision::SetLedgerFull(is_full) => {
                 self.full_since_index = is_full.then_some(clock.index);
                 // No entry shows which requests were refused meanwhile.

@@ -23,6 +23,8 @@ pub enum CheckFailure {
     AttributionTooLong,
     #[error("its counters of leaves differ from this replica's")]
     CountersDiffer,
+    #[error("its seeds are not the next ones under the new key-encryption key")]
+    WrongWrapping,
 }
 
 /// A failed check concerns one decision; a storage error stops the replica.

@@ -186,6 +186,7 @@ pub enum Decision {
         state: Box<super::ReplicaChangeState>,
         description: String,
     },
+    RewrapSeeds(Box<SeedRewrapping>),
 }
 
 /// What the copies of one change have in common.
@@ -515,7 +516,7 @@ impl Decision {
             | Self::CheckDigest(_)
             | Self::CheckCounters(_) => 0,
             Self::SetLedgerFull(_) => 5,
-            Self::AnchorPrefix(_) => 5,
+            Self::AnchorPrefix(_) | Self::RewrapSeeds(_) => 5,
             Self::PlaceStores(_) | Self::SetCoveredPosition(_) | Self::ArchiveTrees { .. } => 3,
             Self::RecordEpoch(_)
             | Self::RecordOutcome { .. }
@@ -597,4 +598,30 @@ impl CertificateHash {
     pub fn from_certificate(certificate: &[u8]) -> Self {
         Self(Sha256::digest(certificate).into())
     }
+}
+
+/// One key-encryption key. The fingerprint also covers every earlier one.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct WrappingKeyId {
+    /// From 1.
+    pub number: u32,
+    pub fingerprint: [u8; 32],
+}
+
+/// The latest rotation. From its first entry on, `target` wraps the seeds of new keys.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct KeyRotation {
+    pub target: WrappingKeyId,
+    /// `target` wraps the seeds of the keys below this index.
+    pub next_key_index: KeyIndex,
+    /// The entry that wrapped the last seed. No later entry or checkpoint has one under an earlier key.
+    pub finished_index: Option<u64>,
+}
+
+/// Replaces the wrapped seeds of consecutive keys. The applier compares them with its own first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SeedRewrapping {
+    pub target: WrappingKeyId,
+    pub first_key_index: KeyIndex,
+    pub wrapped_seeds: Vec<Bytes>,
 }

@@ -264,6 +264,7 @@ impl From<HeaderLayout> for Header {
             stores_lost_epoch: layout.stores_lost_epoch,
             covered_until_ms: layout.covered_until_ms,
             key_fingerprint: layout.key_fingerprint,
+            key_rotation: None,
             clock: layout.clock,
             accepted: layout.accepted,
             seal: layout.seal,

@@ -22,6 +22,7 @@ mod hashed_map;
 mod history;
 mod key;
 mod key_import;
+mod key_rotation;
 mod layouts;
 mod leaves;
 pub mod limits;
@@ -67,9 +68,9 @@ pub use self::chunked_vec::ChunkedVec;
 pub use self::contexts::{Context, OpenContexts};
 pub use self::decision::{
     AcceptedMark, AdminEvent, Answer, Batch, CertificateHash, Change, Decision, EpochCause,
-    EpochStart, HashedTrees, KeyIndex, KeyPolicy, NewKey, OperationKey, Origin, PrefixAnchor,
-    PrefixAnchoring, Restore, Seal, SignBatch, SignItem, StateDigest, Suspension, TeamChange,
-    TokenLogin, TreeHashes, TreeUpload, Verdict,
+    EpochStart, HashedTrees, KeyIndex, KeyPolicy, KeyRotation, NewKey, OperationKey, Origin,
+    PrefixAnchor, PrefixAnchoring, Restore, Seal, SeedRewrapping, SignBatch, SignItem, StateDigest,
+    Suspension, TeamChange, TokenLogin, TreeHashes, TreeUpload, Verdict, WrappingKeyId,
 };
 pub use self::effects::{Effects, Reply, SignedItem};
 pub use self::hashed_map::HashedMap;
@@ -210,8 +211,9 @@ pub struct Header {
     pub stores_lost_epoch: Option<Epoch>,
     /// The cold starts have skipped every leaf that another history used until this wall time.
     pub covered_until_ms: u64,
-    /// Identifies the key-encryption key that wraps the seeds.
+    /// Identifies the first key-encryption key, which wraps the seeds until a rotation.
     pub key_fingerprint: Option<[u8; 32]>,
+    pub key_rotation: Option<KeyRotation>,
     pub clock: LedgerClock,
     /// The latest mark that a majority of the records holds. From [`HEADS_VERSION`] on, only a restore
     /// changes it, and sets its time.

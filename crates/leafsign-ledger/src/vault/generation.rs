@@ -3,7 +3,6 @@
 
 use std::fmt;
 
-use aws_lc_rs::aead::{NONCE_LEN, Nonce};
 use aws_lc_rs::hkdf::{HKDF_SHA384, Salt};
 use bytes::Bytes;
 use leafsign_lms::{KeyParams, TreeSecret, encode_hss_public_key};
@@ -12,10 +11,10 @@ use leafsign_protocol::signer::has_stored_leaves;
 use leafsign_protocol::{KeyId, Mark, encode};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
-use super::{KeyEncryptionKey, bind_public_values, parse_summary, parse_top_secret};
+use super::wrapping::hash_public_key;
+use super::{KeyEncryptionKey, parse_summary, parse_top_secret};
 use crate::state::{SliceLayout, TreeSlice, TreeUpload};
 
 /// An identifier and a seed.
@@ -161,7 +160,8 @@ impl PartialTree {
 }
 
 impl KeyEncryptionKey {
-    /// Wraps the seed of `key`, whose trees are complete.
+    /// Wraps the seed of `key`, whose trees are complete, with the first key, which every replica has.
+    /// After a rotation the leader wraps it again, before it reaches a disk.
     pub(crate) fn finish_key(&self, key: &PartialKey) -> GeneratedKey {
         let PartialKey { params, secret, trees } = key;
         let signing_tree = trees.get(params.level_count() as usize - 1);
@@ -173,26 +173,15 @@ impl KeyEncryptionKey {
         let public_key =
             Bytes::from(encode_hss_public_key(params.level_count(), &top_summary.public_key()));
 
-        // The ID and the nonce are as unique as the public key.
-        let digest =
-            Sha256::new_with_prefix("leafsign key ID").chain_update(&public_key).finalize();
-        let id = *digest.first_chunk().expect("a digest has 32 bytes");
-        let nonce: [u8; NONCE_LEN] = *digest.last_chunk().expect("a digest has 32 bytes");
-        let mut ciphertext = secret.clone();
-        let tag = self
-            .cipher
-            .seal_in_place_separate_tag(
-                Nonce::assume_unique_for_key(nonce),
-                bind_public_values(*params, &public_key),
-                &mut *ciphertext,
-            )
-            .expect("48 bytes are within the cipher's limit");
+        let id = *hash_public_key(&public_key).first_chunk().expect("a digest has 32 bytes");
+        let wrapped_seed =
+            self.wrapping_keys.read()[0].wrap_secret((*params, &public_key), &**secret);
         let top_summary_nodes =
             params.lower().map_or_else(Bytes::new, |_| top_summary.nodes().to_vec().into());
         GeneratedKey {
             id: KeyId(u64::from_le_bytes(id)),
             public_key,
-            wrapped_seed: [&nonce[..], &*ciphertext, tag.as_ref()].concat().into(),
+            wrapped_seed,
             upload: encode(&TreeUpload { top_summary_nodes, slices }),
         }
     }
@@ -200,6 +189,7 @@ impl KeyEncryptionKey {
 
 #[cfg(test)]
 mod tests {
+    use aws_lc_rs::aead::NONCE_LEN;
     use leafsign_lms::TreeSummary;
 
     use super::*;

@@ -3,11 +3,11 @@
 //! The functions on seeds hash or decrypt, so they run off the event loop.
 
 mod generation;
+mod wrapping;
 
 use std::fmt;
 use std::sync::Arc;
 
-use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::hmac;
 use bytes::Bytes;
@@ -15,40 +15,45 @@ use leafsign_lms::{KeyParams, TreeSecret, TreeSummary, encode_hss_public_key, si
 use leafsign_protocol::is_mutant;
 use leafsign_protocol::signer::{MarkTag, TaggedMark};
 use leafsign_protocol::{Mark, encode};
-use sha2::{Digest, Sha256};
+use parking_lot::RwLock;
 use zeroize::Zeroizing;
 
 pub use self::generation::{GeneratedKey, KeyOrigin, KeySource, PartialKey};
+use self::wrapping::WrappingKey;
 use crate::ReplicaError;
 use crate::state::{CertificateHash, KeyIdentity};
 
-/// The key that wraps master seeds. It is in no data directory and no backup.
+/// The keys that wrap master seeds. They are in no data directory and no backup.
+///
+/// The keys that authenticate store objects and marks derive from the first one, so they are permanent.
 #[derive(Clone)]
 pub struct KeyEncryptionKey {
-    cipher: Arc<LessSafeKey>,
-    fingerprint: [u8; 32],
+    /// Oldest first. A running replica only appends to it.
+    wrapping_keys: Arc<RwLock<Vec<WrappingKey>>>,
     record_key: hmac::Key,
     mark_key: hmac::Key,
 }
 
 impl KeyEncryptionKey {
     pub fn new(key_bytes: &[u8; 32]) -> Self {
-        let key = UnboundKey::new(&AES_256_GCM_SIV, key_bytes).expect("AES-256 takes 32 bytes");
-        let fingerprint =
-            Sha256::new().chain_update("leafsign key-encryption key").chain_update(key_bytes);
         let derive_key = |label: &[u8]| {
             let secret = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key_bytes), label);
             hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref())
         };
         Self {
-            cipher: Arc::new(LessSafeKey::new(key)),
-            fingerprint: fingerprint.finalize().into(),
+            wrapping_keys: Arc::new(vec![WrappingKey::new(key_bytes, None)].into()),
             record_key: derive_key(b"leafsign reservation record"),
             mark_key: derive_key(b"leafsign mark"),
         }
     }
 
-    /// Returns the key that authenticates the records in the reservation stores.
+    /// `keys` has at least one key, oldest first.
+    pub fn from_keys(keys: &[[u8; 32]]) -> Self {
+        let key = Self::new(&keys[0]);
+        assert!(key.extend_keys(keys), "`keys` starts with its first key");
+        key
+    }
+
     /// Lets a simulator read what a replica has written to a store.
     #[cfg(feature = "simulation")]
     pub fn decode_object(
@@ -59,6 +64,7 @@ impl KeyEncryptionKey {
         crate::reservations::Content::decode(name, bytes, self.get_record_key())
     }
 
+    /// Returns the key that authenticates the records in the reservation stores.
     pub(crate) fn get_record_key(&self) -> &hmac::Key {
         &self.record_key
     }
@@ -71,10 +77,6 @@ impl KeyEncryptionKey {
 
     pub(crate) fn is_authentic(&self, TaggedMark { mark, tag }: &TaggedMark) -> bool {
         verify_slices_are_equal(&self.compute_mark_tag(mark).0, &tag.0).is_ok()
-    }
-
-    pub(crate) fn get_fingerprint(&self) -> [u8; 32] {
-        self.fingerprint
     }
 
     /// Returns the secret of a tree that signs messages; never the top tree of a two-level key.
@@ -154,18 +156,8 @@ impl KeyEncryptionKey {
     }
 
     fn unwrap_top_secret(&self, key: &KeyIdentity) -> Result<TreeSecret, ReplicaError> {
-        let (nonce, ciphertext) =
-            key.wrapped_seed.split_first_chunk().ok_or(ReplicaError::WrongKeyEncryptionKey)?;
-        let mut buffer = Zeroizing::new(ciphertext.to_vec());
-        let secret = self
-            .cipher
-            .open_in_place(
-                Nonce::assume_unique_for_key(*nonce),
-                bind_public_values(key.params, &key.public_key),
-                &mut buffer,
-            )
-            .map_err(|_| ReplicaError::WrongKeyEncryptionKey)?;
-        Ok(parse_top_secret(key.params, secret))
+        let secret = self.unwrap_secret((key.params, &key.public_key), &key.wrapped_seed)?;
+        Ok(parse_top_secret(key.params, &secret))
     }
 }
 
@@ -177,10 +169,6 @@ impl fmt::Debug for KeyEncryptionKey {
 
 fn has_public_key(key: &KeyIdentity, top_summary: &TreeSummary) -> bool {
     encode_hss_public_key(key.params.level_count(), &top_summary.public_key()) == key.public_key
-}
-
-fn bind_public_values(params: KeyParams, public_key: &[u8]) -> Aad<Vec<u8>> {
-    Aad::from([params.to_string().as_bytes(), public_key].concat())
 }
 
 fn parse_top_secret(params: KeyParams, secret: &[u8]) -> TreeSecret {

@@ -350,10 +350,7 @@ impl Applier {
 
     fn check_state(&self) -> Result<(), ReplicaError> {
         let header = &self.state.header;
-        let fingerprint = self.context.key_encryption_key.get_fingerprint();
-        if header.key_fingerprint.is_some_and(|expected| expected != fingerprint) {
-            return Err(ReplicaError::WrongKeyEncryptionKey);
-        }
+        self.context.key_encryption_key.check_header(header)?;
         ReplicaError::check_version(header.cluster_version, self.max_version)
     }
 
@@ -369,7 +366,10 @@ impl Applier {
             |state: &LedgerState| state.header.clock.elapsed_us / FILTER_REVIEW_PERIOD_US;
         let (first_period, mut applied_count) = (get_period(&self.state), 0);
         for entry in entries {
-            let batch = Batch::decode(entry.get_payload(), self.max_version)?;
+            let mut batch = Batch::decode(entry.get_payload(), self.max_version)?;
+            if let Some(batch) = &mut batch {
+                self.context.key_encryption_key.empty_wrong_rewrappings(&self.state, batch)?;
+            }
             match batch.as_ref().map_or(Ok(()), |batch| self.check_lookups(batch)) {
                 Err(StorageError::DamagedRecord { .. }) if applied_count == 0 => return Ok(0),
                 Err(StorageError::DamagedRecord { .. }) => break,

@@ -30,6 +30,10 @@ pub enum LogTask {
     Purge {
         next_index: u64,
     },
+    /// Like [`Self::Purge`], but leaves no byte of those entries in any file.
+    Erase {
+        next_index: u64,
+    },
     /// Records that the disk holds its own promotion, and removes the quarantined files that
     /// this history replaces.
     SetQuorumEligible(HistoryEpochs),
@@ -80,6 +84,11 @@ impl LogWriter {
                     jobs.push(Job::new(JobQueueKind::Checkpoint, |_| {
                         Ok(deletion.run().map(|()| JobOutput::None)?)
                     }));
+                }
+                LogTask::Erase { next_index } => {
+                    disk::erase_entries(&*self.file_system, &mut self.files, next_index)?;
+                    let has_quarantined_files = disk::has_quarantined_files(&*self.file_system)?;
+                    completions.push(Completion::LogErased { has_quarantined_files });
                 }
                 LogTask::SetQuorumEligible(epochs) => {
                     self.files.create_sync_job().run()?;

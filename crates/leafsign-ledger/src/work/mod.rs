@@ -62,6 +62,9 @@ pub enum Completion {
     },
     QuorumEligible,
     LogDiscarded,
+    LogErased {
+        has_quarantined_files: bool,
+    },
     /// `snapshot` is set if a reply needs the state.
     Applied {
         summary: AppliedSummary,

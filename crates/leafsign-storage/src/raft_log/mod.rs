@@ -156,6 +156,29 @@ impl RaftLog {
         })
     }
 
+    /// Atomically and durably copies the records from `index` on to a new file, and deletes all other
+    /// segments. A purge leaves old records in the first segment, in the spares and in recycled files.
+    pub fn erase_before(&mut self, index: u64) -> Result<()> {
+        let first_index = index.clamp(self.get_first_index(), self.get_next_index());
+        let manifest = Manifest { salt: self.manifest.salt.wrapping_add(1), first_index };
+        let mut segments = Vec::new();
+        if first_index < self.get_next_index() {
+            let payloads = (first_index..self.get_next_index()).map(|index| self.read(index));
+            let payloads = payloads.collect::<Result<Vec<_>>>()?;
+            segments.push(recovery::write_segment(&*self.file_system, manifest, &payloads)?);
+        }
+        self.durability.replace_manifest(manifest)?;
+        // A purge job that has not run yet fills the former list of spares.
+        (self.manifest, self.segments, self.spare_segments) = (manifest, segments, Arc::default());
+        for name in self.file_system.list_files()? {
+            if segment::parse_name(&name).is_some_and(|(salt, _)| salt != manifest.salt) {
+                self.file_system.remove_file(&name)?;
+            }
+        }
+        self.file_system.sync_directory()?;
+        self.create_sync_job().run()
+    }
+
     /// Atomically and durably empties the log; the next record has index `next_index`.
     pub fn reset(&mut self, next_index: u64) -> Result<()> {
         // The new salt changes the segment names, so the old segments no longer belong to the log.

@@ -54,7 +54,8 @@ pub fn recover_log(
             "dropping a damaged log record that a checkpoint covers"
         );
         let manifest = Manifest { salt: manifest.salt.wrapping_add(1), first_index: needed_index };
-        write_log(file_system, manifest, &payloads)?;
+        write_segment(file_system, manifest, &payloads)?;
+        manifest.write(file_system)?;
         return recover_log(file_system, options, needed_index);
     }
     check_end(manifest.salt, next_index, synced_index)?;
@@ -95,15 +96,19 @@ fn read_records(files: &[Arc<dyn File>], salt: u64, first_index: u64) -> Result<
     Ok(payloads)
 }
 
-/// Atomically replaces the log. `manifest` has a new salt, so its segment counts only once it is saved.
-fn write_log(file_system: &dyn FileSystem, manifest: Manifest, payloads: &[Vec<u8>]) -> Result<()> {
+/// Durably writes a whole log. `manifest` has a new salt, so the segment counts only once that is saved.
+pub fn write_segment(
+    file_system: &dyn FileSystem,
+    manifest: Manifest,
+    payloads: &[impl AsRef<[u8]>],
+) -> Result<Segment> {
     let mut segment = Segment::create(file_system, manifest.salt, manifest.first_index)?;
     for payload in payloads {
-        segment.append_record(segment.get_next_index(), payload)?;
+        segment.append_record(segment.get_next_index(), payload.as_ref())?;
     }
     segment.get_file().sync()?;
     file_system.sync_directory()?;
-    manifest.write(file_system)
+    Ok(segment)
 }
 
 fn create_manifest(file_system: &dyn FileSystem, options: &StorageOptions) -> Result<Manifest> {

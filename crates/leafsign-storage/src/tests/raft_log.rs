@@ -254,3 +254,42 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn erasure_removes_old_bytes_and_keeps_later_records_after_a_crash_at_every_operation() {
+    let has_record = |disk: &MemoryFileSystem, byte: u8| {
+        let read_file = |name: &String| disk.open_file(name).unwrap().unwrap().read_all().unwrap();
+        let bytes = Vec::from_iter(list_segments(disk).iter().flat_map(read_file));
+        bytes.windows(72).any(|window| window == [byte; 72])
+    };
+    let mut is_finished = false;
+    for operation_count in 0..100 {
+        for seed in 0..10 {
+            let disk = create_synced_disk();
+            let mut log = open_log(&disk).unwrap();
+            log.purge_before(6).run().unwrap();
+            // This record recycles a spare, whose other records stay behind it.
+            log.append(12, &[12; 72]).unwrap();
+            log.create_sync_job().run().unwrap();
+            let late_purge = log.purge_before(10);
+            assert!((0..3).chain(4..10).all(|byte| has_record(&disk, byte)));
+            disk.set_operation_limit(Some(operation_count));
+            is_finished = log.erase_before(10).is_ok();
+            disk.set_operation_limit(None);
+            let mut expected = Vec::from_iter((10..13).map(|byte| vec![byte; 72]));
+            if is_finished {
+                late_purge.run().unwrap();
+                log.append(13, &[13; 72]).unwrap();
+                log.create_sync_job().run().unwrap();
+                expected.push(vec![13; 72]);
+            }
+            disk.lose_power(seed);
+            assert!(!is_finished || (0..10).all(|byte| !has_record(&disk, byte)));
+            assert!(read_records(&open_log(&disk).unwrap()).ends_with(&expected));
+        }
+        if is_finished {
+            break;
+        }
+    }
+    assert!(is_finished);
+}

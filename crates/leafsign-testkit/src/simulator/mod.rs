@@ -30,6 +30,7 @@ mod fault_kinds;
 mod faults;
 mod generations;
 mod history;
+mod key_rotation;
 mod latency;
 mod members;
 mod network;

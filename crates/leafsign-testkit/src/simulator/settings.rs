@@ -9,7 +9,7 @@ use leafsign_ledger::{Policy, ReplicaConfig, Timing};
 use leafsign_protocol::{Slot, SlotSet};
 use leafsign_signer::core::CoreConfig;
 
-use super::store::{KEY_ENCRYPTION_KEY, STORE_SETS, list_store_urls};
+use super::store::{STORE_SETS, create_key_encryption_key, list_store_urls};
 
 /// Unix time in milliseconds at which every run starts.
 pub const START_TIME_MS: u64 = 1_800_000_000_000;
@@ -71,6 +71,8 @@ pub struct Build {
     pub head_store_offset: usize,
     /// The query string of each store URL in its configuration, which selects the credentials.
     pub credentials_query: &'static str,
+    /// How many key-encryption keys follow the first in its secret.
+    pub added_key_count: u8,
 }
 
 impl Default for Build {
@@ -80,6 +82,7 @@ impl Default for Build {
             max_cluster_version: CLUSTER_VERSION,
             head_store_offset: 0,
             credentials_query: "",
+            added_key_count: 0,
         }
     }
 }
@@ -146,7 +149,8 @@ impl Settings {
         build: Build,
         store_set: usize,
     ) -> ReplicaConfig {
-        let mut config = ReplicaConfig::new(slot, self.replica_count, KEY_ENCRYPTION_KEY.clone());
+        let key = create_key_encryption_key(build.added_key_count);
+        let mut config = ReplicaConfig::new(slot, self.replica_count, key);
         config.slots = self.get_configured_slots().with_slot(slot);
         config.timing = self.timing;
         (config.policy, config.max_cluster_version) = (build.policy, build.max_cluster_version);

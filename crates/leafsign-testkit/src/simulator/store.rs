@@ -35,7 +35,11 @@ pub const RANDOM_STORE_SET_COUNT: usize = 5;
 pub const ROLLED_BACK_STORE_INDEX: usize = 1;
 
 pub static KEY_ENCRYPTION_KEY: LazyLock<KeyEncryptionKey> =
-    LazyLock::new(|| KeyEncryptionKey::new(&[7; 32]));
+    LazyLock::new(|| create_key_encryption_key(0));
+
+pub fn create_key_encryption_key(added_key_count: u8) -> KeyEncryptionKey {
+    KeyEncryptionKey::from_keys(&Vec::from_iter((0..=added_key_count).map(|it| [7 + it; 32])))
+}
 
 pub type StoredObjects = BTreeMap<ObjectName, Bytes>;
 

@@ -11,6 +11,7 @@ mod generations;
 mod interrupted_moves;
 mod kept_entries;
 mod key_import;
+mod key_rotation;
 mod layouts;
 mod limits;
 mod liveness;

@@ -32,6 +32,7 @@ mod routing;
 mod rule_index;
 mod sealing;
 mod sector_placement;
+mod seed_rotation;
 mod sessions;
 mod signing;
 mod store_commands;
@@ -63,6 +64,7 @@ pub use self::revocations::REVOKED_CERTIFICATE;
 use self::revocations::Revocations;
 pub use self::routing::ClusterView;
 use self::sealing::Sealing;
+use self::seed_rotation::SeedRotation;
 use self::sessions::SessionMonitor;
 use self::store_commands::StoreCommands;
 pub use self::store_commands::{REMOVED_STORES_LOST, UNFINISHED_UPGRADE};
@@ -137,6 +139,7 @@ pub struct Leader {
     key_sweep: KeySweep,
     checkpoints: CheckpointSchedule,
     sealing: Sealing,
+    seed_rotation: SeedRotation,
 }
 
 /// A round whose lookup is running.
@@ -201,6 +204,7 @@ impl Leader {
             key_sweep: KeySweep::default(),
             checkpoints: CheckpointSchedule::new(now.monotonic),
             sealing: Sealing::default(),
+            seed_rotation: SeedRotation::new(context.config.key_encryption_key.clone()),
             is_ledger_full: false,
             unlogged_refusals: Vec::new(),
             entry: EntryBuilder::new(now, state, log.get_next_index()),

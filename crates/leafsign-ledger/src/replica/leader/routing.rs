@@ -16,7 +16,7 @@ use super::{
     Context, Leader, MAX_UNAPPLIED_BYTES, admin, maintenance, store_commands, tokens, trees,
 };
 use crate::replica::messages::Request;
-use crate::state::{Answer, Decision, HashedTrees, Origin, Seal, StateDigest};
+use crate::state::{Answer, Decision, HashedTrees, Origin, Seal, StateDigest, WrappingKeyId};
 use crate::work::{AppliedSummary, TreeCursor};
 use crate::{KeyEncryptionKey, ReplicaError};
 
@@ -88,6 +88,12 @@ impl Leader {
                 context,
                 self.reserving.get_recorded_slots(),
             );
+        }
+    }
+
+    pub fn rewrap_next_seeds(&mut self, common_key: Option<WrappingKeyId>) {
+        if !self.is_sealing() {
+            self.seed_rotation.rewrap_next_seeds(&mut self.entry, common_key);
         }
     }
 
@@ -277,6 +283,12 @@ impl Leader {
             request_bytes,
             |entry, subject| match subject {
                 Subject::Key(origin, creation) => {
+                    let creation =
+                        match self.seed_rotation.wrap_new_seed(entry.get_state(), &creation) {
+                            Ok(creation) => creation,
+                            // This replica stops at the rotation's entry, and the next leader gets a retry.
+                            Err(error) => return tracing::error!(%error, "cannot wrap a new seed"),
+                        };
                     let answer = admin::decide_key_creation(entry, &mut self.refusals, &creation);
                     self.reserving.answer_after_record_write(origin, answer);
                 }

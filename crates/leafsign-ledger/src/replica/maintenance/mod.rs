@@ -3,12 +3,14 @@
 mod checkpoints;
 mod disk_space;
 mod exports;
+mod log_erasure;
 mod prefix;
 mod scrub;
 
 pub use self::checkpoints::{CheckpointEvent, Checkpoints};
 pub use self::disk_space::{DiskMonitor, FULL_BATCH_INTERVAL, is_ledger_full};
 pub use self::exports::{Chunk, ExportEvent, Exports};
+pub use self::log_erasure::{LogErasure, RotationEnd};
 pub use self::prefix::{PrefixEvent, PrefixReport, PrefixRequest, PrefixVerification, PrefixView};
 pub use self::scrub::{Scrub, ScrubEvent};
 

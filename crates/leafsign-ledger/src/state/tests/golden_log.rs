@@ -250,5 +250,11 @@ fn create_log() -> Vec<Entry> {
     let epoch = leafsign_protocol::Epoch::from_generation(1, fixture.wall_time_ms);
     fixture.start_epoch(EpochStart { epoch, ..start });
     fixture.apply_valid(super::key_import::create_import("imported", "h10w8", 900));
+    let target = WrappingKeyId { number: 2, fingerprint: [7; 32] };
+    for first_key_index in [KeyIndex(0), KeyIndex(1)] {
+        let wrapped_seeds = vec!["next".into()];
+        let rewrapping = SeedRewrapping { target, first_key_index, wrapped_seeds };
+        fixture.apply_valid([Decision::RewrapSeeds(rewrapping.into())]);
+    }
     fixture.entries
 }
