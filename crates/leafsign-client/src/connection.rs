@@ -2,7 +2,7 @@
 
 use std::future::ready;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -16,9 +16,11 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use leafsign_protocol::limits::ATTEMPT_TIMEOUT;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 use tokio_util::io::{InspectReader, InspectWriter};
 
 use crate::Message;
+use crate::addresses::{AddressPair, FollowedName};
 use crate::dialer::{Dialer, HTTP2_PROTOCOL};
 use crate::error::TransportError;
 use crate::message::{FRAME_LEN, RequestBody};
@@ -27,6 +29,9 @@ use crate::progress::Progress;
 
 /// Above the 5 s after which a resolver asks its next name server. Calls fail over much earlier.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection to a host name is renewed after half of this age or more. The name may be a TCP load
+/// balancer, which gives a new signer only new connections.
+const MAX_CONNECTION_AGE: Duration = Duration::from_secs(60);
 const PING_INTERVAL: Duration = Duration::from_secs(2);
 const PING_TIMEOUT: Duration = Duration::from_secs(8);
 /// Above the largest reply: 1,000 Base64 signatures of `h25w1/h25w1`.
@@ -53,9 +58,22 @@ type Handshake = Shared<BoxFuture<'static, Result<Transport, TransportError>>>;
 pub(crate) struct Connection {
     pub authority: Authority,
     dialer: Arc<Dialer>,
-    handshake: Mutex<Option<Handshake>>,
+    /// `None` if the host is an IP address, or a proxy resolves it.
+    pub name: Option<Arc<FollowedName>>,
+    /// Those of `name` that this connection uses. Empty before the first lookup, and once `name` has
+    /// lost them.
+    addresses: Arc<Mutex<AddressPair>>,
+    handshakes: Mutex<Handshakes>,
     /// How often [`Self::replace`] has taken effect, and when it last did.
     replacements: Mutex<(usize, Option<Instant>)>,
+}
+
+#[derive(Default)]
+struct Handshakes {
+    current: Option<Handshake>,
+    /// It replaces `current` once it has succeeded, so a renewal delays no request.
+    successor: Option<Handshake>,
+    renew_at: Option<Instant>,
 }
 
 /// What a handshake has negotiated.
@@ -102,28 +120,58 @@ impl Request {
 }
 
 impl Connection {
-    pub fn new(authority: Authority, dialer: Arc<Dialer>) -> Self {
-        Self { authority, dialer, handshake: Mutex::new(None), replacements: Mutex::default() }
+    pub fn new(authority: Authority, dialer: Arc<Dialer>, name: Option<Arc<FollowedName>>) -> Self {
+        let (addresses, handshakes, replacements) = Default::default();
+        Self { authority, dialer, name, addresses, handshakes, replacements }
     }
 
-    /// Makes the next request open a connection to the next address of the host name, since a
-    /// load balancer or DNS may then choose another signer. Running requests keep their connection.
+    /// Returns a connection to the same host, which has no addresses yet.
+    pub fn create_sibling(&self) -> Self {
+        Self::new(self.authority.clone(), self.dialer.clone(), self.name.clone())
+    }
+
+    pub fn get_addresses(&self) -> AddressPair {
+        self.addresses.lock().clone()
+    }
+
+    /// Applies to later handshakes.
+    pub fn set_addresses(&self, addresses: AddressPair) {
+        *self.addresses.lock() = addresses;
+    }
+
+    /// Running requests keep their connection.
+    pub fn close(&self) {
+        *self.handshakes.lock() = Handshakes::default();
+    }
+
+    /// Makes the next request open a connection to the next of its addresses, since a
+    /// load balancer may then choose another signer. Running requests keep their connection.
     /// Concurrent calls that fail together replace it once.
     pub fn replace(&self) {
-        let mut handshake = self.handshake.lock();
+        let mut handshakes = self.handshakes.lock();
         let (count, replaced_at) = &mut *self.replacements.lock();
         if replaced_at.is_none_or(|time| time.elapsed() >= ATTEMPT_TIMEOUT) {
-            (*count, *replaced_at, *handshake) = (*count + 1, Some(Instant::now()), None);
+            (*count, *replaced_at) = (*count + 1, Some(Instant::now()));
+            *handshakes = Handshakes::default();
         }
     }
 
     fn connect(&self) -> impl Future<Output = Result<Transport, TransportError>> + use<> {
-        connect(self.authority.clone(), self.dialer.clone(), self.replacements.lock().0)
+        let (authority, dialer) = (self.authority.clone(), self.dialer.clone());
+        let (name, addresses) = (self.name.clone(), self.addresses.clone());
+        let address_offset = self.replacements.lock().0;
+        async move {
+            let addresses = match name {
+                Some(name) => look_up_addresses(&name, &addresses).await?,
+                None => AddressPair::new(),
+            };
+            connect(authority, dialer, addresses, address_offset).await
+        }
     }
 
     /// Returns whether a request can be sent without a handshake.
     pub fn is_open(&self) -> bool {
-        match self.handshake.lock().as_ref().and_then(Shared::peek) {
+        match self.handshakes.lock().current.as_ref().and_then(Shared::peek) {
             Some(Ok(Transport::Http2(sender))) => !sender.is_closed(),
             Some(Ok(Transport::Http1(pool))) => {
                 pool.idle_senders.lock().iter().any(|sender| !sender.is_closed())
@@ -176,7 +224,7 @@ impl Connection {
                 }
                 Transport::Http2(sender) => {
                     let transport = Transport::Http2(sender.clone());
-                    *self.handshake.lock() = Some(ready(Ok(transport)).boxed().shared());
+                    self.handshakes.lock().current = Some(ready(Ok(transport)).boxed().shared());
                     return self.send_over_http2(sender, request, progress).await;
                 }
             }
@@ -199,16 +247,29 @@ impl Connection {
             Ok(Transport::Http1(_)) => true,
             Err(_) => false,
         };
-        let mut slot = self.handshake.lock();
-        if let Some(handshake) =
-            slot.as_ref().filter(|handshake| handshake.peek().is_none_or(is_usable))
+        let Handshakes { current, successor, renew_at } = &mut *self.handshakes.lock();
+        if let Some(finished) = successor.take_if(|handshake| handshake.peek().is_some())
+            && finished.peek().is_some_and(is_usable)
         {
-            return handshake.clone();
+            *current = Some(finished);
         }
+        current.take_if(|handshake| !handshake.peek().is_none_or(is_usable));
+        if let Some(name) = &self.name {
+            let now = Instant::now();
+            name.start_refresh_if_due(now);
+            if current.is_none() || renew_at.is_none_or(|time| now >= time) {
+                *successor = current.is_some().then(|| self.start_handshake());
+                *renew_at = Some(now + MAX_CONNECTION_AGE.mul_f64(rand::random_range(0.5..1.0)));
+            }
+        }
+        current.get_or_insert_with(|| self.start_handshake()).clone()
+    }
+
+    fn start_handshake(&self) -> Handshake {
         let handshake = self.connect().boxed().shared();
         // The task completes the handshake even if every waiting request is cancelled.
         tokio::spawn(handshake.clone());
-        slot.insert(handshake).clone()
+        handshake
     }
 }
 
@@ -223,16 +284,33 @@ impl Http1Pool {
     }
 }
 
+/// Returns `addresses` as a lookup of `name` leaves them.
+async fn look_up_addresses(
+    name: &FollowedName,
+    addresses: &Mutex<AddressPair>,
+) -> Result<AddressPair, TransportError> {
+    let result = name.refresh_addresses().await;
+    match (addresses.lock().clone(), result) {
+        (addresses, _) if !addresses.is_empty() => Ok(addresses),
+        (_, Ok(())) => Err(TransportError::Connect("the name has lost this address".into())),
+        (_, Err(error)) => Err(TransportError::Connect(format!("dns error: {error}"))),
+    }
+}
+
 async fn connect(
     authority: Authority,
     dialer: Arc<Dialer>,
+    addresses: AddressPair,
     address_offset: usize,
 ) -> Result<Transport, TransportError> {
     let create_error = |error: hyper::Error| TransportError::Connect(error.to_string());
     let mut offsets = address_offset..address_offset + MAX_INVALID_CERTIFICATE_COUNT;
     let stream = loop {
         let offset = offsets.next().expect("the last offset ends the loop");
-        let stream = tokio::time::timeout(CONNECT_TIMEOUT, dialer.connect(&authority, offset));
+        let stream = tokio::time::timeout(
+            CONNECT_TIMEOUT,
+            dialer.connect(&authority, addresses.clone(), offset),
+        );
         match stream.await.map_err(|_| {
             TransportError::Connect(format!("no handshake within {CONNECT_TIMEOUT:?}"))
         })? {

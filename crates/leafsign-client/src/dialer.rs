@@ -1,12 +1,15 @@
 //! TLS streams to endpoints: direct, or through the proxy that the environment names.
 
+use std::future::ready;
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use http::Uri;
 use http::uri::{Authority, Scheme};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::client::legacy::connect::dns::{GaiAddrs, GaiResolver};
+use hyper_util::client::legacy::connect::dns::{GaiAddrs, GaiResolver, Name};
 use hyper_util::client::legacy::connect::proxy::{SocksV4, SocksV5, Tunnel};
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::TokioIo;
@@ -49,20 +52,31 @@ impl Dialer {
         Ok(Self { tls_connector: Arc::new(tls_config).into(), proxies })
     }
 
-    /// Starts at the address `address_offset` of the host name or its proxy, modulo their count.
+    /// Returns the host name of `authority`, unless it is an IP address or a proxy resolves it.
+    pub fn find_resolved_name<'a>(&self, authority: &'a Authority) -> Option<&'a str> {
+        let host = get_host(authority);
+        let is_direct =
+            self.proxies.intercept(&create_uri(Scheme::HTTPS, authority, 443)).is_none();
+        (is_direct && host.parse::<std::net::IpAddr>().is_err()).then_some(host)
+    }
+
+    /// `addresses` are those of [`Self::find_resolved_name`]. Starts at the one at `address_offset`,
+    /// or at that address of the proxy, modulo their count.
     pub async fn connect(
         &self,
         authority: &Authority,
+        addresses: Vec<SocketAddr>,
         address_offset: usize,
     ) -> Result<TlsStream<Cork<Box<dyn Stream>>>, TransportError> {
-        let host = authority.host().trim_matches(['[', ']']);
-        let server_name = ServerName::try_from(host.to_owned())
+        let server_name = ServerName::try_from(get_host(authority).to_owned())
             .map_err(|error| TransportError::Certificate(error.to_string()))?;
         let target = create_uri(Scheme::HTTPS, authority, 443);
         let stream = match self.proxies.intercept(&target) {
-            None => open_stream(create_tcp_connector(address_offset), target)
-                .await
-                .map_err(format_causes),
+            None => {
+                let addresses = rotate_addresses(addresses, address_offset);
+                let resolver = tower::service_fn(move |_| ready(io::Result::Ok(addresses.clone())));
+                open_stream(create_tcp_connector(resolver), target).await.map_err(format_causes)
+            }
             Some(proxy) => (self.open_tunnel(&proxy, target, address_offset).await)
                 .map_err(|error| format!("proxy {}: {}", proxy.uri(), format_causes(error))),
         };
@@ -90,7 +104,8 @@ impl Dialer {
         let authority = proxy.uri().authority().expect("the matcher requires an authority");
         let default_port = if *scheme == Scheme::HTTPS { 443 } else { DEFAULT_PROXY_PORT };
         let address = create_uri(scheme.clone(), authority, default_port);
-        let connector = create_tcp_connector(address_offset);
+        let rotate = move |all: GaiAddrs| rotate_addresses(all.collect(), address_offset);
+        let connector = create_tcp_connector(GaiResolver::new().map_response(rotate));
         match scheme.as_str() {
             "socks4" | "socks4a" => {
                 open_stream(SocksV4::new(address, connector).local_dns(scheme == "socks4"), target)
@@ -119,10 +134,31 @@ impl Dialer {
     }
 }
 
+fn get_host(authority: &Authority) -> &str {
+    authority.host().trim_matches(['[', ']'])
+}
+
+fn rotate_addresses(
+    mut addresses: Vec<SocketAddr>,
+    offset: usize,
+) -> std::vec::IntoIter<SocketAddr> {
+    let first_index = offset % addresses.len().max(1);
+    addresses.rotate_left(first_index);
+    addresses.into_iter()
+}
+
 /// The connector tries a name's IPv6 and IPv4 addresses side by side (RFC 8305), and those of one
 /// family in turn.
 fn create_tcp_connector(
-    address_offset: usize,
+    resolver: impl Service<
+        Name,
+        Response = std::vec::IntoIter<SocketAddr>,
+        Error = io::Error,
+        Future: Send,
+    > + Clone
+    + Send
+    + Sync
+    + 'static,
 ) -> impl Service<
     Uri,
     Response = TokioIo<TcpStream>,
@@ -131,13 +167,7 @@ fn create_tcp_connector(
 > + Clone
 + Send
 + Sync {
-    let rotate = move |addresses: GaiAddrs| {
-        let mut addresses = Vec::from_iter(addresses);
-        let first_index = address_offset % addresses.len().max(1);
-        addresses.rotate_left(first_index);
-        addresses.into_iter()
-    };
-    let mut connector = HttpConnector::new_with_resolver(GaiResolver::new().map_response(rotate));
+    let mut connector = HttpConnector::new_with_resolver(resolver);
     connector.enforce_http(false);
     connector.set_nodelay(true);
     connector.map_response(|stream: TokioIo<TcpStream>| {

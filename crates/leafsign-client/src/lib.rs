@@ -16,6 +16,7 @@
 
 #![forbid(unsafe_code)]
 
+mod addresses;
 mod admin;
 mod audit;
 mod batch;
@@ -52,6 +53,7 @@ pub use audit::{AuditPages, EncodedAuditPage};
 pub use batch::BatchRequest;
 pub use config::{ClientConfig, TOKEN_VARIABLE};
 pub use error::Error;
+pub use leafsign_resolver::Lookup;
 pub use message::{FileVersion, Message, MessageFile};
 pub use pipeline::{BatchPipeline, GroupResults};
 pub use retry::{Attempt, AttemptOutcome};
@@ -81,10 +83,16 @@ impl Client {
     /// Checks `config` and reads its `ca_file` and the proxy variables. Connections are opened on
     /// first use.
     pub fn new(config: ClientConfig) -> Result<Self, Error> {
+        Self::with_lookup(config, Arc::new(leafsign_resolver::look_up_host))
+    }
+
+    /// Like [`new`](Self::new), with `look_up` in place of the system's resolver, for example to ask
+    /// a service registry for the addresses of the endpoints' host names.
+    pub fn with_lookup(config: ClientConfig, look_up: Lookup) -> Result<Self, Error> {
         config.check_fields().map_err(Error::Config)?;
         let (authorization, token_hash) = parse_token(&config.token)?;
         Ok(Self {
-            pool: Arc::new(EndpointPool::new(&config)?),
+            pool: EndpointPool::new(&config, &look_up)?,
             public_keys: Arc::default(),
             authorization,
             token_hash,
@@ -129,13 +137,10 @@ impl Client {
     /// Returns a client whose calls make their first attempt at another endpoint than
     /// `endpoints[index]`, if there is another.
     pub fn with_avoided_endpoint(&self, index: usize) -> Self {
-        Self {
-            avoided_endpoint: (self.pool.get_endpoint_count() > 1).then_some(index),
-            ..self.clone()
-        }
+        Self { avoided_endpoint: (self.pool.get_url_count() > 1).then_some(index), ..self.clone() }
     }
 
-    /// Returns a client whose calls make their first attempt at `endpoints[index]`, if that is ready.
+    /// Returns a client whose calls make their first attempt at the pool's endpoint `index`, if that is ready.
     fn with_first_endpoint(self, index: usize) -> Self {
         Self { first_endpoint: Some(index), ..self }
     }
@@ -146,7 +151,7 @@ impl Client {
         Self { stall_handler: Some(Arc::new(handler)), ..self.clone() }
     }
 
-    /// Connects to every endpoint ahead of a load, and returns how many of them are ready.
+    /// Connects to every address of every endpoint ahead of a load, and returns how many are ready.
     pub async fn probe_endpoints(&self) -> usize {
         self.pool.probe_all().await
     }

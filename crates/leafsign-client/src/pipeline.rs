@@ -1,6 +1,6 @@
 //! Signs any number of messages in concurrent batches on all signers, in order and in bounded memory.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::time::Instant;
 
 use leafsign_protocol::Attributes;
@@ -29,7 +29,7 @@ pub type GroupResults = Vec<Result<Signature, Error>>;
 
 /// A queue of requests for one key. Dropping it cancels the running calls, which may spend their leaves.
 ///
-/// Each endpoint holds as many requests as it has recently answered, so every signer stays busy, and
+/// Each address of an endpoint holds as many requests as it has recently answered, so every signer stays busy, and
 /// a slow or distant one gets few.
 pub struct BatchPipeline {
     key: String,
@@ -42,8 +42,10 @@ pub struct BatchPipeline {
     first_group_index: usize,
     pending_count: usize,
     taken_count: usize,
-    /// The index of each endpoint in use, nearest first, with its window of requests.
-    endpoint_windows: Vec<(usize, UploadWindow)>,
+    /// Of the client file's endpoints in use, nearest first.
+    url_indexes: Vec<usize>,
+    /// The window of requests of each address, by its index in the client's pool.
+    endpoint_windows: HashMap<usize, UploadWindow>,
     link_window: UploadWindow,
     last_signature_time: LastSignatureTime,
 }
@@ -58,7 +60,7 @@ struct Group {
 
 struct FinishedGroup {
     group_index: usize,
-    window_index: usize,
+    endpoint_index: usize,
     len: usize,
     results: GroupResults,
 }
@@ -66,9 +68,8 @@ struct FinishedGroup {
 impl BatchPipeline {
     /// The calls start at the `endpoint_indexes` of the client file, and fail over to any endpoint.
     pub fn new(key: impl Into<String>, endpoint_indexes: impl IntoIterator<Item = usize>) -> Self {
-        let create_window = |index| (index, UploadWindow::new(MIN_ENDPOINT_COUNT));
-        let endpoint_windows = Vec::from_iter(endpoint_indexes.into_iter().map(create_window));
-        assert!(!endpoint_windows.is_empty(), "endpoint_indexes is empty");
+        let url_indexes = Vec::from_iter(endpoint_indexes);
+        assert!(!url_indexes.is_empty(), "endpoint_indexes is empty");
         Self {
             key: key.into(),
             open_group: Group::default(),
@@ -78,7 +79,8 @@ impl BatchPipeline {
             first_group_index: 0,
             pending_count: 0,
             taken_count: 0,
-            endpoint_windows,
+            url_indexes,
+            endpoint_windows: HashMap::new(),
             link_window: UploadWindow::new(MIN_RUNNING_LEN),
             last_signature_time: LastSignatureTime::default(),
         }
@@ -122,10 +124,11 @@ impl BatchPipeline {
     /// may be none. Returns `None` if no group is running. A cancelled call loses no result.
     pub async fn take_results(&mut self) -> Option<GroupResults> {
         let finished = self.running_groups.join_next().await?;
-        let FinishedGroup { group_index, window_index, len, results } =
+        let FinishedGroup { group_index, endpoint_index, len, results } =
             finished.expect("signing neither panics nor is aborted");
         let (now, is_successful) = (Instant::now(), results.iter().any(Result::is_ok));
-        self.endpoint_windows[window_index].1.finish(now, results.len() as u64, is_successful);
+        let window = self.endpoint_windows.get_mut(&endpoint_index).expect("it admitted the group");
+        window.finish(now, results.len() as u64, is_successful);
         self.link_window.finish(now, len as u64, is_successful);
         self.results[group_index - self.first_group_index] = Some(results);
         self.start_groups();
@@ -142,24 +145,32 @@ impl BatchPipeline {
 
     fn start_groups(&mut self) {
         let now = Instant::now();
-        while let Some((group, _)) = self.queued_groups.front() {
+        while let Some((group, client)) = self.queued_groups.front() {
             let (count, len) = (group.requests.len() as u64, group.len);
             if !self.link_window.try_start(now, len as u64) {
                 return;
             }
-            let mut windows = self.endpoint_windows.iter_mut();
-            let Some(window_index) = windows.position(|(_, window)| window.try_start(now, count))
+            let list_endpoints =
+                |url_index: &usize| client.pool.list_endpoints(|it| it == *url_index);
+            let try_start = |index: &usize| {
+                let window = self.endpoint_windows.entry(*index);
+                window
+                    .or_insert_with(|| UploadWindow::new(MIN_ENDPOINT_COUNT))
+                    .try_start(now, count)
+            };
+            let Some(endpoint_index) =
+                self.url_indexes.iter().flat_map(list_endpoints).find(try_start)
             else {
                 return self.link_window.finish(now, len as u64, false);
             };
             let (group, client) = self.queued_groups.pop_front().expect("it has a front");
-            let client = client.with_first_endpoint(self.endpoint_windows[window_index].0);
+            let client = client.with_first_endpoint(endpoint_index);
             let (key, last_signature_time) = (self.key.clone(), self.last_signature_time.clone());
             let group_index = self.first_group_index + self.results.len();
             self.results.push_back(None);
             self.running_groups.spawn(async move {
                 let results = group.sign(client, &key, &last_signature_time).await;
-                FinishedGroup { group_index, window_index, len, results }
+                FinishedGroup { group_index, endpoint_index, len, results }
             });
         }
     }

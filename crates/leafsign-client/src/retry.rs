@@ -60,6 +60,8 @@ struct RunningCall<'a, T> {
     attempts: Vec<Attempt>,
     /// By attempt index.
     progresses: Vec<Progress>,
+    /// By attempt index, the pool's endpoint.
+    endpoint_indexes: Vec<usize>,
     /// Endpoints whose certificate or gateway rules this call out.
     unusable_endpoints: BTreeSet<usize>,
     /// Endpoints at which an attempt has ended without a reply from a signer.
@@ -140,7 +142,7 @@ impl Client {
                     if let Some(result) = call.finish_attempt(attempt_index, reply) {
                         break result;
                     }
-                    pool.start_probe_if_due(call.attempts[attempt_index].endpoint_index);
+                    pool.start_probe_if_due(call.endpoint_indexes[attempt_index]);
                     pool.start_monitor();
                 }
                 Some(()) = OptionFuture::from(silence) => {}
@@ -162,6 +164,7 @@ impl<'a, T> RunningCall<'a, T> {
             call: pool.policy.lock().start_call(pool.get_time(), options),
             attempts: Vec::new(),
             progresses: Vec::new(),
+            endpoint_indexes: Vec::new(),
             unusable_endpoints: BTreeSet::new(),
             failed_endpoints: BTreeSet::new(),
             last_cause: None,
@@ -173,17 +176,19 @@ impl<'a, T> RunningCall<'a, T> {
     fn add_attempt(&mut self, endpoint_index: usize) -> usize {
         let (start, outcome) = (Instant::now(), AttemptOutcome::Abandoned);
         // A signer that only sheds load is ready, and handshakes would add to its load.
-        let needs_another_signer = |attempt: &Attempt| {
-            attempt.endpoint_index == endpoint_index
+        let needs_another_signer = |(attempt, index): (&Attempt, &usize)| {
+            *index == endpoint_index
                 && (attempt.outcome == outcome
                     || self.pool.policy.lock().is_unready(endpoint_index))
         };
         if self.failed_endpoints.remove(&endpoint_index)
-            || self.attempts.iter().any(needs_another_signer)
+            || self.attempts.iter().zip(&self.endpoint_indexes).any(needs_another_signer)
         {
             self.pool.endpoints[endpoint_index].connection.replace();
         }
-        self.attempts.push(Attempt { endpoint_index, start, end: start, outcome });
+        let url_index = self.pool.endpoints[endpoint_index].url_index;
+        self.attempts.push(Attempt { endpoint_index: url_index, start, end: start, outcome });
+        self.endpoint_indexes.push(endpoint_index);
         self.progresses.push(Progress::default());
         self.attempts.len() - 1
     }
@@ -226,7 +231,7 @@ impl<'a, T> RunningCall<'a, T> {
         let problem = if status.is_success() { None } else { parse_problem() };
         let code = problem.as_ref().map(|problem| problem.code);
         attempt.outcome = AttemptOutcome::Replied { status: status.as_u16(), code };
-        let endpoint_index = attempt.endpoint_index;
+        let endpoint_index = self.endpoint_indexes[attempt_index];
         let decode_error = match status.is_success().then(|| (self.decode_reply)(&response)) {
             Some(Ok(value)) => return (Reply::Definite, Some(Ok(value))),
             result => result.and_then(Result::err),
@@ -273,7 +278,7 @@ impl<'a, T> RunningCall<'a, T> {
                 AttemptOutcome::ConnectFailed
             }
         };
-        let endpoint_index = attempt.endpoint_index;
+        let endpoint_index = self.endpoint_indexes[attempt_index];
         let cause = format!("{}: {error}", self.pool.format_endpoint(endpoint_index));
         if matches!(error, TransportError::Certificate(_)) {
             return self.exclude_endpoint(endpoint_index, cause, Error::Config);
@@ -292,7 +297,12 @@ impl<'a, T> RunningCall<'a, T> {
     ) -> (Reply, Option<Result<T, Error>>) {
         self.last_cause = Some(cause.clone());
         self.unusable_endpoints.insert(endpoint_index);
-        let is_last = self.unusable_endpoints.len() == self.pool.get_endpoint_count();
+        let is_last = self
+            .pool
+            .policy
+            .lock()
+            .list_endpoints()
+            .all(|it| self.unusable_endpoints.contains(&it));
         (Reply::TransportError { is_permanent: true }, is_last.then(|| Err(create_error(cause))))
     }
 
@@ -300,9 +310,9 @@ impl<'a, T> RunningCall<'a, T> {
     fn create_timeout_error(&self, elapsed: Duration) -> Error {
         let detail = self.last_problem.as_ref().map(|problem| problem.detail.clone());
         let unanswered =
-            self.attempts.iter().rfind(|attempt| attempt.outcome == AttemptOutcome::Abandoned);
-        let silence = unanswered.map(|attempt| {
-            format!("{}: no reply", self.pool.format_endpoint(attempt.endpoint_index))
+            self.attempts.iter().rposition(|attempt| attempt.outcome == AttemptOutcome::Abandoned);
+        let silence = unanswered.map(|index| {
+            format!("{}: no reply", self.pool.format_endpoint(self.endpoint_indexes[index]))
         });
         Error::Unavailable {
             elapsed,

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dns_lookup::{AddrInfoHints, LookupErrorKind, SockType};
@@ -25,7 +26,19 @@ const REFRESH_TIMEOUT: Duration = Duration::from_millis(200);
 /// A request gets this long before it is repeated at the name's next address.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 
-static NAMES: Mutex<BTreeMap<String, watch::Sender<NameState>>> = Mutex::new(BTreeMap::new());
+static NAMES: Mutex<BTreeMap<String, Arc<HostName>>> = Mutex::new(BTreeMap::new());
+
+/// Returns the addresses of a host, with port 0, and may block. An error of the kind
+/// [`io::ErrorKind::NotFound`] is the answer that the name has no address.
+pub type Lookup = Arc<dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync>;
+
+/// One name and its latest lookup. Unlike [`resolve_host`], it shares nothing with the rest of the
+/// process, so one that is created after a fork waits for no thread of the parent.
+pub struct HostName {
+    host: String,
+    look_up: Lookup,
+    state: Mutex<Option<watch::Sender<NameState>>>,
+}
 
 #[derive(Clone)]
 struct NameState {
@@ -41,7 +54,9 @@ pub async fn resolve_host(host: &str) -> io::Result<Vec<SocketAddr>> {
     if let Ok(address) = host.parse::<IpAddr>() {
         return Ok(vec![(address, 0).into()]);
     }
-    resolve_with(host, look_up_host).await
+    let create_name = || Arc::new(HostName::new(host, Arc::new(look_up_host)));
+    let name = NAMES.lock().entry(host.to_owned()).or_insert_with(create_name).clone();
+    name.resolve().await
 }
 
 /// Like [`resolve_host`], for `host:port`.
@@ -86,11 +101,9 @@ pub async fn hedge_request<T, E, F: Future<Output = Result<T, E>>>(
     }
 }
 
-/// An error of the kind [`io::ErrorKind::NotFound`] is the answer that the name has no address.
-type Lookup = fn(&str) -> io::Result<Vec<SocketAddr>>;
-
-/// The standard library reports "no such name" and a failed name server with one kind of error.
-fn look_up_host(host: &str) -> io::Result<Vec<SocketAddr>> {
+/// The system's [`Lookup`]. The standard library reports "no such name" and a failed name server
+/// with one kind of error.
+pub fn look_up_host(host: &str) -> io::Result<Vec<SocketAddr>> {
     let hints = AddrInfoHints { socktype: SockType::Stream.into(), ..AddrInfoHints::default() };
     let entries = dns_lookup::getaddrinfo(Some(host), None, Some(hints)).map_err(|error| {
         let kind = match error.kind() {
@@ -102,47 +115,59 @@ fn look_up_host(host: &str) -> io::Result<Vec<SocketAddr>> {
     entries.map(|entry| Ok(entry?.sockaddr)).collect()
 }
 
-async fn resolve_with(host: &str, look_up: Lookup) -> io::Result<Vec<SocketAddr>> {
-    let mut receiver = start_lookup(host, look_up)?;
-    let NameState { result, started_at, .. } = receiver.borrow().clone();
-    let lookup = async { _ = receiver.wait_for(|state| state.finished_at.is_some()).await };
-    match result {
-        Ok(_) => {
-            _ = tokio::time::timeout(REFRESH_TIMEOUT.saturating_sub(started_at.elapsed()), lookup)
-                .await
-        }
-        Err(_) => lookup.await,
+impl HostName {
+    pub fn new(host: &str, look_up: Lookup) -> Self {
+        Self { host: host.to_owned(), look_up, state: Mutex::default() }
     }
-    receiver.borrow().result.clone().map_err(io::Error::other)
-}
 
-/// Starts no lookup if one of `host` runs, or has just finished.
-fn start_lookup(host: &str, look_up: Lookup) -> io::Result<watch::Receiver<NameState>> {
-    let mut names = NAMES.lock();
-    let result = match names.get(host).map(|sender| (sender, sender.borrow().clone())) {
-        Some((sender, state))
-            if state.finished_at.is_none_or(|time| time.elapsed() < LOOKUP_INTERVAL) =>
-        {
-            return Ok(sender.subscribe());
-        }
-        Some((_, state)) => state.result,
-        None => Err(String::new()),
-    };
-    let (sender, receiver) =
-        watch::channel(NameState { result, started_at: Instant::now(), finished_at: None });
-    let (name, thread_sender) = (host.to_owned(), sender.clone());
-    std::thread::Builder::new().name("lookup".into()).spawn(move || {
-        let result = look_up(&name);
-        let is_answer = result.as_ref().err().is_none_or(|it| it.kind() == io::ErrorKind::NotFound);
-        thread_sender.send_modify(|state| {
-            if is_answer || state.result.is_err() {
-                state.result = result.map_err(|error| error.to_string());
+    /// Returns the addresses, with port 0, in the order of the lookup.
+    pub async fn resolve(&self) -> io::Result<Vec<SocketAddr>> {
+        let mut receiver = self.start_lookup()?;
+        let NameState { result, started_at, .. } = receiver.borrow().clone();
+        let lookup = async { _ = receiver.wait_for(|state| state.finished_at.is_some()).await };
+        match result {
+            Ok(_) => {
+                _ = tokio::time::timeout(
+                    REFRESH_TIMEOUT.saturating_sub(started_at.elapsed()),
+                    lookup,
+                )
+                .await
             }
-            state.finished_at = Some(Instant::now());
-        });
-    })?;
-    names.insert(host.to_owned(), sender);
-    Ok(receiver)
+            Err(_) => lookup.await,
+        }
+        receiver.borrow().result.clone().map_err(io::Error::other)
+    }
+
+    /// Starts no lookup if one runs, or has just finished.
+    fn start_lookup(&self) -> io::Result<watch::Receiver<NameState>> {
+        let mut latest = self.state.lock();
+        let result = match latest.as_ref().map(|sender| (sender, sender.borrow().clone())) {
+            Some((sender, state))
+                if state.finished_at.is_none_or(|time| time.elapsed() < LOOKUP_INTERVAL) =>
+            {
+                return Ok(sender.subscribe());
+            }
+            Some((_, state)) => state.result,
+            None => Err(String::new()),
+        };
+        let (sender, receiver) =
+            watch::channel(NameState { result, started_at: Instant::now(), finished_at: None });
+        let (host, look_up, thread_sender) =
+            (self.host.clone(), self.look_up.clone(), sender.clone());
+        std::thread::Builder::new().name("lookup".into()).spawn(move || {
+            let result = look_up(&host);
+            let is_answer =
+                result.as_ref().err().is_none_or(|it| it.kind() == io::ErrorKind::NotFound);
+            thread_sender.send_modify(|state| {
+                if is_answer || state.result.is_err() {
+                    state.result = result.map_err(|error| error.to_string());
+                }
+                state.finished_at = Some(Instant::now());
+            });
+        })?;
+        *latest = Some(sender);
+        Ok(receiver)
+    }
 }
 
 #[cfg(test)]
@@ -156,12 +181,13 @@ mod tests {
     #[tokio::test]
     async fn slow_lookup_runs_once_and_serves_later_attempts() {
         static LOOKUP_COUNT: AtomicU16 = AtomicU16::new(0);
-        let look_up: Lookup = |_| {
+        let look_up = |_: &str| {
             let index = LOOKUP_COUNT.fetch_add(1, Ordering::Relaxed);
             std::thread::sleep(Duration::from_secs(if index == 0 { 1 } else { 3600 }));
             Ok(vec![([127, 0, 0, 1], index).into()])
         };
-        let attempt = || timeout(Duration::from_millis(300), resolve_with("slow", look_up));
+        let name = HostName::new("slow", Arc::new(look_up));
+        let attempt = || timeout(Duration::from_millis(300), name.resolve());
         while attempt().await.is_err() {}
         for _ in 0..3 {
             sleep(LOOKUP_INTERVAL).await;
@@ -173,12 +199,8 @@ mod tests {
     #[tokio::test]
     async fn hedged_request_passes_a_silent_and_a_refusing_address() {
         let addresses = [1, 2, 3].map(|index| SocketAddr::from(([127, 0, 0, index], 0)));
-        let state = NameState {
-            result: Ok(addresses.into()),
-            started_at: Instant::now(),
-            finished_at: None,
-        };
-        NAMES.lock().insert("hedged".into(), watch::channel(state).0);
+        let name = HostName::new("hedged", Arc::new(move |_| Ok(addresses.into())));
+        NAMES.lock().insert("hedged".into(), name.into());
         let request = |address| async move {
             match address {
                 None => std::future::pending().await,
@@ -196,18 +218,21 @@ mod tests {
 
     #[tokio::test]
     async fn name_keeps_its_addresses_until_a_lookup_returns_others_or_none() {
-        let fail: Lookup = |_| Err(io::Error::other("no answer"));
-        let resolve_port = async |look_up| {
+        type LookupFunction = fn(&str) -> io::Result<Vec<SocketAddr>>;
+        let fail: LookupFunction = |_| Err(io::Error::other("no answer"));
+        let mut name = HostName::new("moved", Arc::new(fail));
+        let mut resolve_port = async |look_up: LookupFunction| {
             sleep(LOOKUP_INTERVAL).await;
-            let mut receiver = start_lookup("moved", look_up).unwrap();
+            name.look_up = Arc::new(look_up);
+            let mut receiver = name.start_lookup().unwrap();
             receiver.wait_for(|state| state.finished_at.is_some()).await.unwrap();
-            resolve_with("moved", look_up).await.map(|addresses| addresses[0].port())
+            name.resolve().await.map(|addresses| addresses[0].port())
         };
         assert_eq!(resolve_port(fail).await.unwrap_err().to_string(), "no answer");
         assert_eq!(resolve_port(|_| Ok(vec![([127, 0, 0, 1], 1).into()])).await.unwrap(), 1);
         assert_eq!(resolve_port(fail).await.unwrap(), 1);
         assert_eq!(resolve_port(|_| Ok(vec![([127, 0, 0, 1], 2).into()])).await.unwrap(), 2);
-        let deny: Lookup = |_| Err(io::Error::new(io::ErrorKind::NotFound, "no such name"));
+        let deny: LookupFunction = |_| Err(io::Error::new(io::ErrorKind::NotFound, "no such name"));
         assert_eq!(resolve_port(deny).await.unwrap_err().to_string(), "no such name");
         assert_eq!(resolve_port(fail).await.unwrap_err().to_string(), "no answer");
         assert_eq!(resolve_port(|_| Ok(vec![([127, 0, 0, 1], 3).into()])).await.unwrap(), 3);

@@ -35,7 +35,7 @@ pub struct CallOptions {
     /// For this long, `timeout` restarts whenever an endpoint replies to a probe while it holds an
     /// attempt. The request must be one whose attempts share their work.
     pub max_processing_time: Duration,
-    /// The first attempt goes to another endpoint.
+    /// The first attempt goes to no address of the endpoint that [`RetryPolicy::new`] got at this index.
     pub avoided_endpoint: Option<usize>,
     /// The first attempt goes to this endpoint, if it is ready.
     pub first_endpoint: Option<usize>,
@@ -266,7 +266,8 @@ impl RetryPolicy {
             started_at: call.started_at,
             sticky_index: self.selector.get_sticky_index(now).filter(|_| call.is_small()),
             is_excluded: &|index| {
-                (is_first && call.options.avoided_endpoint == Some(index))
+                (is_first
+                    && call.options.avoided_endpoint == Some(self.selector.get_url_index(index)))
                     || list_attempts(index).any(|attempt| now < attempt.paused_until)
             },
             is_tried: &|index| list_attempts(index).next().is_some(),

@@ -37,6 +37,8 @@ pub(super) enum Status {
     Unready,
     /// The connection failed, or is silent.
     Down,
+    /// Its host name has lost its address. It gets no attempt and no probe, and nothing changes this status.
+    Removed,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -73,10 +75,14 @@ struct Probe {
 impl Health {
     /// Whether [`Self::add_probe_wait`] and [`Self::try_start_probe`] have nothing to do.
     pub fn is_idle(&self) -> bool {
-        self.status == Status::Ready
+        matches!(self.status, Status::Ready | Status::Removed)
             && self.in_flight_count == 0
             && self.probe.is_none()
             && !self.is_probe_requested
+    }
+
+    pub fn mark_removed(&mut self) {
+        (self.status, self.is_probe_requested) = (Status::Removed, false);
     }
 
     pub fn start_attempt(&mut self, now: Duration, is_bulk: bool) {
@@ -108,6 +114,9 @@ impl Health {
 
     /// Sets `status` to [`Status::Unready`] or [`Status::Down`]; returns whether a failure starts.
     pub fn mark_failed(&mut self, now: Duration, status: Status) -> bool {
+        if self.status == Status::Removed {
+            return false;
+        }
         let is_new_failure = std::mem::replace(&mut self.status, status) <= Status::Late;
         if is_new_failure {
             self.failed_since = now;
@@ -127,6 +136,7 @@ impl Health {
                     + MIN_PROBE_INTERVAL.max(REPLY_TIMEOUT / self.in_flight_count);
         let condition_start = match self.status {
             _ if self.probe.is_some() => return false,
+            Status::Removed => return false,
             Status::Unready | Status::Down => self.failed_since,
             Status::Late | Status::Recovering => now,
             _ if self.is_probe_requested => now,
@@ -179,6 +189,7 @@ impl Health {
         }
         self.status = match self.status {
             Status::Ready | Status::Late => Status::Ready,
+            Status::Removed => Status::Removed,
             status if !is_success => status,
             Status::Recovering if now >= self.recovered_at => Status::Ready,
             Status::Recovering => Status::Recovering,

@@ -55,13 +55,52 @@ impl RetryPolicy {
         let mut rng = Rng::with_seed(seed);
         Self {
             healths: vec![Health::default(); region_ranks.len()],
-            selector: Selector::new(region_ranks, rng.usize(..region_ranks.len())),
+            selector: Selector::new(region_ranks, &mut rng),
             budget: RetryBudget::new(now),
             rng,
             created_at: now,
             last_sweep_at: None,
             attempts_since_sweep: 0,
         }
+    }
+
+    /// Counts the removed endpoints too.
+    pub fn get_endpoint_count(&self) -> usize {
+        self.healths.len()
+    }
+
+    /// Returns the indexes of the endpoints that are not removed.
+    pub fn list_endpoints(&self) -> impl Iterator<Item = usize> {
+        (0..self.healths.len()).filter(|&index| self.healths[index].status != Status::Removed)
+    }
+
+    /// Adds another address of the endpoint that [`Self::new`] got at `url_index`. Returns its index,
+    /// which is that of a removed address if one is idle.
+    pub fn add_endpoint(&mut self, url_index: usize) -> usize {
+        let is_free = |&index: &usize| {
+            let health = &self.healths[index];
+            health.status == Status::Removed
+                && health.is_idle()
+                && self.selector.get_url_index(index) == url_index
+        };
+        let index = (0..self.healths.len()).find(is_free).unwrap_or(self.healths.len());
+        match self.healths.get_mut(index) {
+            Some(health) => *health = Health::default(),
+            None => self.healths.push(Health::default()),
+        }
+        self.selector.add_endpoint(index, url_index, self.rng.u32(..));
+        index
+    }
+
+    /// The running attempts of endpoint `index` continue.
+    pub fn remove_endpoint(&mut self, index: usize) {
+        assert_ne!(
+            self.healths[index].status,
+            Status::Removed,
+            "endpoint {index} is removed twice"
+        );
+        self.healths[index].mark_removed();
+        self.selector.remove_endpoint(index);
     }
 
     /// Returns whether the last probe of endpoint `index` got an error reply.
@@ -145,14 +184,18 @@ impl RetryPolicy {
         }
     }
 
-    /// Makes a probe of the endpoints due, which also opens their connections.
     fn request_sweep(&mut self, now: Duration) {
-        if self.last_sweep_at.is_some_and(|time| now < time + MIN_SWEEP_INTERVAL) {
-            return;
+        if self.last_sweep_at.is_none_or(|time| now >= time + MIN_SWEEP_INTERVAL) {
+            self.start_sweep(now);
         }
+    }
+
+    /// Makes a probe of the endpoints due, which also opens their connections. Attempts prefer an
+    /// endpoint that has replied, so only this lets a client with few calls use a new one.
+    pub fn start_sweep(&mut self, now: Duration) {
         (self.last_sweep_at, self.attempts_since_sweep) = (Some(now), 0);
-        let step = self.healths.len().div_ceil(MAX_SWEEP_ENDPOINT_COUNT);
-        let healths = self.healths.iter_mut().skip(self.rng.usize(..step));
-        healths.step_by(step).for_each(Health::request_probe);
+        let step = self.list_endpoints().count().div_ceil(MAX_SWEEP_ENDPOINT_COUNT);
+        let healths = self.healths.iter_mut().filter(|health| health.status != Status::Removed);
+        healths.skip(self.rng.usize(..step)).step_by(step).for_each(Health::request_probe);
     }
 }

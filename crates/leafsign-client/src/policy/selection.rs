@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use fastrand::Rng;
+
 use super::health::{Health, Status};
 
 /// An endpoint loses its region's preference at this many times an even share of the attempts in
@@ -19,10 +21,9 @@ pub(super) const STICKY_DURATION: Duration = Duration::from_millis(4);
 
 #[derive(Clone, Debug)]
 pub(super) struct Selector {
-    /// The region of each endpoint.
-    regions: Vec<Region>,
-    /// Random start of the scan, so that different clients break ties differently.
-    scan_offset: usize,
+    endpoints: Vec<Placement>,
+    /// By region rank, without the removed ones.
+    endpoint_counts: Vec<u32>,
     sticky: Option<StickyEndpoint>,
 }
 
@@ -35,10 +36,14 @@ struct StickyEndpoint {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Region {
-    /// Lower is preferred.
+struct Placement {
+    /// The first endpoint that was created for the same URL.
+    url_index: usize,
+    /// Of its region; lower is preferred.
     rank: usize,
-    endpoint_count: u32,
+    /// The lowest breaks a tie. It is random, so clients with one call at a time spread evenly, and a
+    /// new endpoint takes over its share of them.
+    priority: u32,
 }
 
 /// What one call has learned so far.
@@ -53,12 +58,40 @@ pub(super) struct Selection<'a> {
 }
 
 impl Selector {
-    pub fn new(ranks: &[usize], scan_offset: usize) -> Self {
-        let create_region = |&rank| Region {
-            rank,
-            endpoint_count: ranks.iter().filter(|&&other| other == rank).count() as u32,
-        };
-        Self { regions: ranks.iter().map(create_region).collect(), scan_offset, sticky: None }
+    pub fn new(ranks: &[usize], rng: &mut Rng) -> Self {
+        let mut endpoint_counts = vec![0; ranks.iter().max().map_or(0, |rank| rank + 1)];
+        let mut endpoints = Vec::new();
+        for (url_index, &rank) in ranks.iter().enumerate() {
+            endpoints.push(Placement { url_index, rank, priority: endpoint_counts[rank] });
+            endpoint_counts[rank] += 1;
+        }
+        // Each region's priorities are evenly spaced, and rise from a random one of its endpoints.
+        for (rank, &count) in endpoint_counts.iter().enumerate().filter(|(_, count)| **count > 0) {
+            let first_position = rng.usize(..count as usize) as u32;
+            for endpoint in endpoints.iter_mut().filter(|endpoint| endpoint.rank == rank) {
+                let position = (endpoint.priority + count - first_position) % count;
+                endpoint.priority = u32::MAX / (count + 1) * (position + 1);
+            }
+        }
+        Self { endpoints, endpoint_counts, sticky: None }
+    }
+
+    pub fn get_url_index(&self, index: usize) -> usize {
+        self.endpoints[index].url_index
+    }
+
+    /// `index` is the next one, or that of a removed endpoint.
+    pub fn add_endpoint(&mut self, index: usize, url_index: usize, priority: u32) {
+        let placement = Placement { priority, ..self.endpoints[url_index] };
+        match self.endpoints.get_mut(index) {
+            Some(removed) => *removed = placement,
+            None => self.endpoints.push(placement),
+        }
+        self.endpoint_counts[placement.rank] += 1;
+    }
+
+    pub fn remove_endpoint(&mut self, index: usize) {
+        self.endpoint_counts[self.endpoints[index].rank] -= 1;
     }
 
     /// Returns the endpoint that a small attempt at `now` should share with the previous ones.
@@ -87,26 +120,28 @@ impl Selector {
         let Selection { started_at, sticky_index, is_excluded, is_tried, failed_indexes } =
             *selection;
         let total_count: u32 = healths.iter().map(|health| health.in_flight_count).sum();
-        let indexes = (self.scan_offset..healths.len()).chain(0..self.scan_offset);
+        let indexes = (0..healths.len()).filter(|&index| healths[index].status != Status::Removed);
         indexes.filter(|&index| !is_excluded(index)).min_by_key(|&index| {
-            let (health, region) = (&healths[index], self.regions[index]);
+            let (health, Placement { rank, priority, .. }) =
+                (&healths[index], self.endpoints[index]);
             let exceeds_share = health.status == Status::Ready
-                && health.in_flight_count.saturating_sub(SHARE_MARGIN) * region.endpoint_count
+                && health.in_flight_count.saturating_sub(SHARE_MARGIN) * self.endpoint_counts[rank]
                     > MAX_SHARE_FACTOR * total_count;
             let is_unconfirmed =
                 !failed_indexes.is_empty() && health.last_success_at <= Some(started_at);
             let is_in_failed_region =
-                || failed_indexes.iter().any(|&failed| self.regions[failed].rank == region.rank);
+                || failed_indexes.iter().any(|&failed| self.endpoints[failed].rank == rank);
             (
                 health.status,
                 is_tried(index),
                 exceeds_share,
                 (failed_indexes.len() >= 2).then(|| (is_unconfirmed, is_in_failed_region())),
-                region.rank,
+                rank,
                 is_unconfirmed,
                 sticky_index != Some(index),
                 health.in_flight_count,
                 health.last_success_at.is_none(),
+                priority,
             )
         })
     }

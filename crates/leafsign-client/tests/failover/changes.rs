@@ -48,6 +48,22 @@ async fn sends_one_identity_per_change_and_reports_the_ledgers_refusal() {
     assert_eq!(attempt_counts, [2; 5]);
 }
 
+/// With this scheme, a signer refuses a change whose identity a gateway has removed.
+#[tokio::test]
+async fn authorizes_each_change_with_the_operation_scheme() {
+    let mocks = MockSigners::start(1, |request| match request.method {
+        Method::GET => reply_with_json(json!({ "time_ms": 1234 })),
+        _ => Action::Refuse(ErrorCode::AlreadyExists),
+    })
+    .await;
+    let client = create_client(&mocks);
+    send_changes(&client).await;
+    client.sign_unverified("key", None, vec![0]).await;
+    let values = Vec::from_iter(mocks.get_posts().into_iter().map(|it| it.authorization.unwrap()));
+    assert_eq!(values[..5], ["Leafsign-Operation token"; 5]);
+    assert_eq!(values.last().unwrap(), "Bearer token");
+}
+
 #[tokio::test]
 async fn names_the_token_of_an_unanswered_creation() {
     let mocks = MockSigners::start(1, |request| match request.method {

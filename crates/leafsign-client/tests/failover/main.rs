@@ -1,5 +1,6 @@
 //! The client's retries, failover and verification, against scripted signers.
 
+mod addresses;
 mod changed_files;
 mod changes;
 mod gateways;

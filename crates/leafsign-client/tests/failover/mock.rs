@@ -14,6 +14,9 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
+/// The mocks' certificate has this name too.
+pub const HOST_NAME: &str = "signers.invalid";
+
 /// A request whose whole body a mock has received.
 #[derive(Clone, Debug)]
 pub struct Received {
@@ -22,6 +25,7 @@ pub struct Received {
     pub path: String,
     pub request_id: Option<String>,
     pub operation: Option<http::HeaderValue>,
+    pub authorization: Option<http::HeaderValue>,
     pub body: Bytes,
     pub time: Instant,
     /// Earlier requests to any mock with the same method and path.
@@ -56,7 +60,19 @@ impl MockSigners {
         signer_count: usize,
         script: impl Fn(&Received) -> Action + Send + Sync + 'static,
     ) -> Self {
-        let certified = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+        let mut listeners = Vec::new();
+        for _ in 0..signer_count {
+            listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
+        }
+        Self::start_on(listeners, script)
+    }
+
+    pub fn start_on(
+        listeners: Vec<TcpListener>,
+        script: impl Fn(&Received) -> Action + Send + Sync + 'static,
+    ) -> Self {
+        let hosts = ["127.0.0.1".into(), HOST_NAME.into()];
+        let certified = rcgen::generate_simple_self_signed(hosts).unwrap();
         let ca_file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&ca_file, certified.cert.pem()).unwrap();
         let key = certified.signing_key.serialize_der().try_into().unwrap();
@@ -72,8 +88,7 @@ impl MockSigners {
         let acceptor = TlsAcceptor::from(Arc::new(tls_config));
         let (script, log, mut endpoints): (Script, _, _) =
             (Arc::new(script), Arc::default(), Vec::new());
-        for signer_index in 0..signer_count {
-            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        for (signer_index, listener) in listeners.into_iter().enumerate() {
             endpoints.push(format!("https://{}", listener.local_addr().unwrap()));
             tokio::spawn(serve_signer(
                 signer_index,
@@ -126,6 +141,7 @@ async fn serve_signer(
                     path,
                     request_id,
                     operation: parts.headers.get("leafsign-operation").cloned(),
+                    authorization: parts.headers.get("authorization").cloned(),
                     body,
                     time: Instant::now(),
                     repeat_count,
