@@ -12,6 +12,7 @@ pub mod core;
 mod engine;
 mod error;
 mod http;
+mod instance_directory;
 mod metered_socket;
 mod metrics;
 mod page_thread;

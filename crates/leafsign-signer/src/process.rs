@@ -11,6 +11,7 @@ use leafsign_transport::{Credentials, Role};
 
 use crate::engine::Engine;
 use crate::http::{Api, bind_https_listener, serve_connections};
+use crate::instance_directory::InstanceDirectory;
 use crate::metrics::Metrics;
 use crate::pool::count_runtime_threads;
 use crate::state_file::StateFile;
@@ -26,8 +27,9 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 16;
 /// `config_path` is the source of `config`; changes to its `ledgers` take effect at once.
 pub fn run(config: SignerConfig, config_path: &Path) -> Result<(), SignerError> {
     config.check_values()?;
+    let directory = InstanceDirectory::open(&config.data_dir).map_err(SignerError::DataDir)?;
+    let config = SignerConfig { data_dir: directory.path.clone(), ..config };
     let credentials = Credentials::load_for_node(&config.tls, Role::Signer, &config.data_dir)?;
-    std::fs::create_dir_all(&config.data_dir).map_err(SignerError::DataDir)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(count_runtime_threads(config.get_thread_count()))
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
@@ -78,7 +80,8 @@ async fn serve(
         }
     });
 
-    tracing::info!(name = config.name, listen = config.listen, "signer started");
+    let data_dir = config.data_dir.display();
+    tracing::info!(name = config.name, listen = config.listen, %data_dir, "signer started");
     let api = Arc::new(Api::new(&config, engine.clone(), metrics));
     let server =
         serve_connections(listener, credentials, config.get_max_connections(), api, termination);

@@ -56,6 +56,7 @@ mod sealed_reads;
 mod sectors;
 mod sign_batch;
 mod signer_instances;
+mod signer_pools;
 mod signing;
 mod signing_fixture;
 mod six_replicas;
