@@ -29,6 +29,7 @@ from first_release import run_return_to_first_release
 from history import Finding, History
 from interface import run_interface
 from key_losses import run_key_losses
+from kubernetes_chart import run_kubernetes
 from leader_changes import LeaderChanges
 from link_faults import LinkFaults
 from liveness import LivenessFaults
@@ -52,8 +53,9 @@ FULL_SET = (
     "members", "members-faults",
 )  # fmt: skip
 SNAPSHOT_SET = ("criu", "qemu", *PARTIAL_REVERTS)
-UPGRADE_SET = ("upgrade", "upgrade-crash-1", "upgrade-crash-2", "upgrade-members")
-SCENARIOS = (*FULL_SET, *SNAPSHOT_SET, *UPGRADE_SET, "first-release", "short")
+UPGRADE_SET = ("upgrade", "upgrade-crash-1", "upgrade-crash-2", "upgrade-members", "upgrade-members-faults")
+PREVIOUS_RELEASE_SET = (*UPGRADE_SET, "upgrade-members-short")
+SCENARIOS = (*FULL_SET, *SNAPSHOT_SET, *PREVIOUS_RELEASE_SET, "first-release", "kubernetes", "short")
 MUTANT_CHECKS = {
     "dev-a": check_mutants,
     "restores": check_restore_mutants,
@@ -71,7 +73,7 @@ def main() -> int:
         "--scenario",
         action="append",
         choices=SCENARIOS,
-        help="default: all but `short`, `first-release`, `criu` and `qemu*`, in parallel",
+        help="default: all but `*short`, `first-release`, `kubernetes`, `criu` and `qemu*`, in parallel",
     )
     parser.add_argument(
         "--previous-binary", type=Path, help="the previous release, which adds the scenarios `upgrade*`"
@@ -83,7 +85,7 @@ def main() -> int:
     parser.add_argument("--keep-output", action="store_true", help="keep logs and histories of a run that passes too")
     arguments = parser.parse_args()
     names = arguments.scenario or (*FULL_SET, *(UPGRADE_SET if arguments.previous_binary else ()))
-    if set(UPGRADE_SET) & set(names) and not arguments.previous_binary:
+    if set(PREVIOUS_RELEASE_SET) & set(names) and not arguments.previous_binary:
         parser.error("the scenarios `upgrade*` need --previous-binary")
     if "first-release" in names and not arguments.first_binary:
         parser.error("the scenario `first-release` needs --first-binary")
@@ -109,7 +111,8 @@ def check_scenario(name: str, arguments: argparse.Namespace, directory: Path) ->
     directory.mkdir()
     history = History()
     binary = arguments.binary.resolve(strict=True)
-    initial_binaries = dict.fromkeys(UPGRADE_SET, arguments.previous_binary) | {"first-release": arguments.first_binary}
+    initial_binaries = dict.fromkeys(PREVIOUS_RELEASE_SET, arguments.previous_binary)
+    initial_binaries["first-release"] = arguments.first_binary
     cluster = Cluster(initial_binaries.get(name, binary).resolve(strict=True), directory, history)
     cluster.ledger_settings = "duplicate_head_writes = true\n" if arguments.duplicate_head_writes else ""
     cluster.step_filter = arguments.step
@@ -153,18 +156,20 @@ def run_scenario(name: str, cluster: Cluster, seed: int, binary: Path) -> None:
         run_snapshots(cluster, seed, name)
         return
     if "members" in name:
-        run_member_changes(cluster, seed, binary, name == "members-faults")
+        run_member_changes(cluster, seed, binary, name.endswith("-faults"), name.endswith("-short"))
         return
     if name == "first-release":
         run_return_to_first_release(cluster, binary)
         return
-    if name in ("dev-a", "dev-b", "interface"):
+    if name in ("dev-a", "dev-b", "interface", "kubernetes"):
         cluster.start_dev()
     else:
         cluster.start_with_relay(5 if name in ("five-a", "five-b", "liveness-5") else 3, seed)
     match name:
         case "interface":
             run_interface(cluster)
+        case "kubernetes":
+            run_kubernetes(cluster)
         case "changes":
             run_changes(cluster, seed)
         case "stores":

@@ -103,7 +103,7 @@ class Client:
             response = connection.getresponse()
             reply = Reply(response.status, {k.lower(): v for k, v in response.getheaders()}, response.read())
         except (OSError, http.client.HTTPException):
-            self._connections.pop(signer).close()
+            self.close_connection(signer)
             return Reply(0, {}, b"")
         if reply.status >= 300 and (
             reply.code not in ERROR_CODES.get(reply.status, ())
@@ -111,6 +111,10 @@ class Client:
         ):
             self.history.findings.append(Finding("error-format", f"{method} {path:.80}: {reply}"))
         return reply
+
+    def close_connection(self, signer: str) -> None:
+        if connection := self._connections.pop(signer, None):
+            connection.close()
 
     def call_admin(self, method: str, path: str, body: object = None) -> tuple[Reply, bool]:
         """Retries until the outcome is known. Also returns whether an attempt's outcome stayed unknown."""

@@ -1,4 +1,4 @@
-"""`cluster apply` under load: three replicas become six, a region is replaced, and three remain."""
+"""Changes under load: three replicas become six, 3 signers become 30, a region is replaced, and all shrink again."""
 
 import json
 import random
@@ -6,92 +6,168 @@ import re
 import signal
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 
-from client import Client
-from cluster import LOOPBACK_ADDRESS, Cluster, Node, copy_directory, empty_directory, send_signal, wait_until
-from faults import expect_liveness, pause_nodes, record_step, run_step
+from client import UNKNOWN_OUTCOME, Client
+from cluster import LOOPBACK_ADDRESS, Cluster, Node, copy_directory, send_signal, wait_until
+from faults import expect_liveness, get_old_copy, pause_nodes, record_step, run_step
 from history import Finding, Request
+from member_faults import Fault, MemberFaults
 from restores import Restores
+from signer_pool import SignerPool
 from upgrade import list_cluster_versions, wait_for_next_version
 from workload import Workload
 
 # The slots of each region. A new ledger gets the next slot in the spec's order.
 Layout = dict[str, list[int]]
-LAYOUTS: dict[str, Layout] = {
-    "grow to six": {"west": [0, 3], "central": [1, 4], "europe": [2, 5]},
-    "replace a region": {"west": [0, 3], "central": [1, 4], "asia": [6, 7]},
-    "shrink to three": {"west": [3], "central": [1], "asia": [7]},
-}
+SIX_REPLICAS: Layout = {"west": [0, 3], "central": [1, 4], "europe": [2, 5]}
+OTHER_REGION: Layout = {"west": [0, 3], "central": [1, 4], "asia": [6, 7]}
+THREE_REPLICAS: Layout = {"west": [3], "central": [1], "asia": [7]}
 FIRST_LEDGER_COUNT = 3
 SIGNER_COUNT = 3
+INSTANCE_COUNT = 27
+SHORT_INSTANCE_COUNT = 3
 APPLY_TIMEOUT_S = 20
+SHORT_APPLY_TIMEOUT_S = 90
 MAX_RUN_COUNT = 12
 STEADY_KEY = "steady"
+STEADY_THREAD_COUNT = 4
+# The default `timeout_ms` of a client file.
+REQUEST_TIMEOUT_S = 20
 STEP_LINE = re.compile("move to |add ledger-|remove ledger-")
 
-Command = subprocess.Popen[str]
 
+def run_member_changes(cluster: Cluster, seed: int, binary: Path, has_faults: bool, is_short: bool) -> None:
+    """`cluster` may run the previous release, and is then upgraded to `binary` first.
 
-def run_member_changes(cluster: Cluster, seed: int, binary: Path, has_faults: bool) -> None:
-    """`cluster` may run the previous release, and is then upgraded to `binary` first."""
+    Without faults, no attempt may fail. If `is_short`, nothing depends on the machine's speed: a request may be retried.
+    """
     cluster.stores = cluster.start_stores(FIRST_LEDGER_COUNT)
-    cluster.start_from_spec(FIRST_LEDGER_COUNT, SIGNER_COUNT)
+    cluster.create_configs(FIRST_LEDGER_COUNT, SIGNER_COUNT, tolerances_s=(10, 10) if is_short else (4, 2))
+    cluster.start_nodes(cluster.nodes)
+    cluster.bootstrap_ledger()
     workload = Workload(cluster, seed)
-    changes = MemberChanges(cluster, workload, random.Random(seed))
+    changes = MemberChanges(cluster, workload, random.Random(seed), has_faults, is_short)
     workload.client.create_key(STEADY_KEY, params="h10w4/h10w4", max_rate=1000)
     workload.start_traffic()
-    workload.start_thread(changes.sign_steadily, 20)
+    for _ in range(1 if is_short else STEADY_THREAD_COUNT):
+        workload.start_thread(changes.sign_steadily, 2 if has_faults else REQUEST_TIMEOUT_S)
     time.sleep(2)
-    if cluster.binary != binary:
-        run_step(workload, "upgrade", partial(changes.upgrade_nodes, binary))
-    backup = changes.take_backup_and_revoke()
-    changes.copy_disks()
-    for name, layout in LAYOUTS.items():
-        run_step(workload, name, partial(changes.apply_layout, layout, has_faults))
-    run_step(workload, "the first replicas return on their first disks", changes.revert_first_replicas)
-    with record_step(cluster.history, "backup from before the changes, onto the present replicas"):
-        changes.restore_backup(backup)
+    start, is_strict = time.monotonic(), not has_faults and not is_short
+    with expect_liveness(cluster.history, "the changes") if is_strict else nullcontext():
+        if cluster.binary != binary:
+            run_step(workload, "upgrade", partial(changes.upgrade_nodes, binary))
+        backup = changes.take_backup_and_revoke()
+        changes.copy_disks()
+        for name, step in (
+            ("grow to six replicas", partial(changes.apply_layout, SIX_REPLICAS)),
+            ("add signers", changes.add_signers),
+            ("replace a region", partial(changes.apply_layout, OTHER_REGION)),
+            ("shrink to three replicas", partial(changes.apply_layout, THREE_REPLICAS)),
+            ("remove signers", changes.remove_signers),
+        ):
+            run_step(workload, name, step)
+    if not has_faults:
+        changes.expect_no_failure(start, is_strict)
+    if not is_short:
+        run_step(workload, "the first replicas return on their first disks", changes.revert_first_replicas)
+        with record_step(cluster.history, "backup from before the changes, onto the present replicas"):
+            changes.restore_backup(backup)
     workload.settle_requests()
 
 
 class MemberChanges(Restores):
-    def __init__(self, cluster: Cluster, workload: Workload, generator: random.Random) -> None:
+    def __init__(
+        self, cluster: Cluster, workload: Workload, generator: random.Random, has_faults: bool, is_short: bool
+    ) -> None:
         super().__init__(cluster, workload, generator, False)
         self.nodes = dict(enumerate(cluster.ledgers))
         self.stores = dict(enumerate(cluster.stores))
-        self.faults: list[Callable[[Command], None]] = []
+        self.pool = SignerPool(cluster, SHORT_INSTANCE_COUNT if is_short else INSTANCE_COUNT)
+        self.faults = MemberFaults(cluster, self.pool, generator)
+        self.has_faults = has_faults
+        self.is_short = is_short
+        self.command: subprocess.Popen[str] | None = None
+        self.failed_requests: list[Request] = []
         cluster.resources.callback(lambda: send_signal(self.nodes.values(), signal.SIGKILL))
 
     def sign_steadily(self, client: Client, generator: random.Random) -> None:
-        """Sends requests that no limit refuses, and retries none."""
+        """Sends requests that no limit refuses through the load balancer. A fifth repeats an earlier one."""
+        requests: list[Request] = []
+        process_ids: dict[str, int | None] = {}
+        client.service = self.pool.service
         while not self.cluster.traffic_stop.wait(0.02):
-            request = Request("admin", STEADY_KEY, generator.randbytes(8).hex(), generator.randbytes(32))
-            client.sign_request(generator.choice(client.signers), self.cluster.service.admin, request)
+            requests.append(Request("admin", STEADY_KEY, generator.randbytes(8).hex(), generator.randbytes(32)))
+            request = generator.choice(requests) if generator.random() < 0.2 else requests[-1]
+            deadline, status = time.monotonic() + REQUEST_TIMEOUT_S, 0
+            while status in UNKNOWN_OUTCOME and time.monotonic() < deadline:
+                with self.pool.choose_signer(generator) as signer:
+                    # A load balancer keeps no connection to a process that it has removed.
+                    process_id = self.pool.find_process_id(signer)
+                    if process_ids.setdefault(signer, process_id) != process_id:
+                        process_ids[signer] = process_id
+                        client.close_connection(signer)
+                    status = client.sign_request(signer, client.service.admin, request).status
+                if status != 200 and self.cluster.traffic_stop.wait(0.05):
+                    return
+            if status != 200:
+                self.failed_requests.append(request)
 
     def upgrade_nodes(self, binary: Path) -> None:
         cluster = self.cluster
         previous_versions, cluster.binary = list_cluster_versions(cluster), binary
-        for node in cluster.nodes:
+        for node in cluster.ledgers:
             cluster.kill_nodes([node], signal.SIGTERM)
             node.command[0] = str(binary)
             cluster.start_nodes([node])
             cluster.wait_until_ready()
+        for node in cluster.signers:
+            self.pool.stop_signers([node])
+            self.pool.start_signers([node])
         wait_for_next_version(cluster, previous_versions)
 
     def copy_disks(self) -> None:
         """Copies each replica's disk and files, unless it has a copy."""
         for node in self.cluster.ledgers:
-            if not self.get_copy(node).exists():
+            if not (copy := get_old_copy(self.cluster, node)).exists():
+                copy.mkdir(parents=True)
                 pause_nodes([node])
-                copy_directory(node.data_dir, self.get_copy(node) / "data")
+                subprocess.run(["cp", "-a", node.data_dir, copy / "data"], check=True)
                 send_signal([node], signal.SIGCONT)
-                copy_directory(self.cluster.root / node.name, self.get_copy(node) / "files")
+                copy_directory(self.cluster.root / node.name, copy / "files")
 
-    def get_copy(self, node: Node) -> Path:
-        return self.cluster.directory / "old" / node.name
+    def add_signers(self) -> None:
+        self.scale_pool(self.pool.start_signers, self.pool.instances)
+        names = {node.name for node in self.pool.instances}
+        wait_until(
+            "signature from every instance",
+            lambda: names <= {attempt.signer for attempt in self.history.attempts if attempt.signature},
+        )
+
+    def remove_signers(self) -> None:
+        self.scale_pool(self.pool.stop_signers, self.pool.instances[::-1])
+
+    def scale_pool(self, change_signers: Callable[[list[Node]], None], nodes: list[Node]) -> None:
+        """Changes `nodes` in groups, with a fault of the pool and one of the replicas between two groups."""
+        faults = self.faults.list_pool_faults() if self.has_faults else []
+        replica_faults = self.faults.generate_replica_faults(lambda: None)
+        for index in range(len(faults) + 1):
+            with ThreadPoolExecutor(1) as executor:
+                replica_fault = executor.submit(self.run_fault, next(replica_faults)) if index < len(faults) else None
+                change_signers(nodes[index :: len(faults) + 1])
+            if replica_fault:
+                replica_fault.result()
+                self.cluster.wait_until_ready()
+                self.run_fault(faults[index])
+            self.pool.wait_for_rows()
+
+    def run_fault(self, fault: Fault) -> None:
+        with record_step(self.history, f"    {fault[0]}"):
+            fault[1]()
 
     def get_port(self, slot: int) -> int:
         return self.cluster.base_port + slot + (SIGNER_COUNT if slot >= FIRST_LEDGER_COUNT else 0)
@@ -113,40 +189,42 @@ class MemberChanges(Restores):
             text += f'[[regions]]\nname = "{name}"\nledgers = {addresses}\n{"" if index else signers}\n'
         path.write_text(text)
 
-    def apply_layout(self, layout: Layout, has_faults: bool) -> None:
+    def apply_layout(self, layout: Layout) -> None:
         """Afterwards it stops the removed replicas, and restarts the others with their new files."""
         cluster = self.cluster
         self.write_spec(layout)
-        if has_faults:
-            if not any(self.run_apply(True) for _ in range(MAX_RUN_COUNT)):
+        if self.has_faults:
+            faults = self.faults.generate_replica_faults(lambda: self.command.kill() if self.command else None)
+            if not any(self.run_apply(faults) for _ in range(MAX_RUN_COUNT)):
                 raise TimeoutError(f"`cluster apply` failed {MAX_RUN_COUNT} times")
         else:
-            start = time.monotonic()
-            with expect_liveness(self.history, "cluster apply"):
-                self.history.expect_equal("success of `cluster apply`", self.run_apply(False), True)
-            self.expect_no_failed_request(start)
+            self.history.expect_equal("success of `cluster apply`", self.run_apply(None), True)
         remaining = [self.nodes[slot] for slot in sorted(slot for slots in layout.values() for slot in slots)]
         cluster.kill_nodes([node for node in cluster.ledgers if node not in remaining], signal.SIGTERM)
         cluster.ledgers = remaining
         status = json.loads(cluster.run_operator_command(None, "--json", "cluster", "status").stdout)
         names = [replica["name"] for replica in status["replicas"]]
         self.history.expect_equal("replicas in the status", names, [node.name for node in remaining])
-        for node in remaining:
+        for node in remaining[:1] if self.is_short else remaining:
             cluster.wait_until_ready()
             cluster.kill_nodes([node], signal.SIGTERM)
             cluster.start_nodes([node])
         cluster.wait_until_ready()
         self.copy_disks()
 
-    def run_apply(self, has_faults: bool) -> bool:
-        """Runs the command once, starts the replicas that it names, and returns whether it succeeded."""
+    def run_apply(self, faults: Iterator[Fault] | None) -> bool:
+        """Runs the command once, starts the replicas that it names, and returns whether it succeeded.
+
+        Each step gets its own fault, and the command runs beside it.
+        """
         cluster = self.cluster
         cluster.wait_until_ready()
-        arguments = (
-            f"cluster apply spec.toml --operator-config {cluster.root}/operator.toml --timeout {APPLY_TIMEOUT_S}"
-        )
+        timeout_s = SHORT_APPLY_TIMEOUT_S if self.is_short else APPLY_TIMEOUT_S
+        arguments = f"cluster apply spec.toml --operator-config {cluster.root}/operator.toml --timeout {timeout_s}"
+        running_fault: Future[None] | None = None
         with (
-            (cluster.directory / "commands.log").open("a") as log,
+            (cluster.directory / "commands.log").open("a", buffering=1) as log,
+            ThreadPoolExecutor(1) as executor,
             subprocess.Popen(
                 [cluster.binary, *arguments.split()],
                 stdout=subprocess.PIPE,
@@ -154,62 +232,33 @@ class MemberChanges(Restores):
                 text=True,
                 cwd=cluster.directory,
                 env=cluster.create_environment(),
-            ) as command,
+            ) as self.command,
         ):
-            for line in command.stdout or ():
+            for line in self.command.stdout or ():
                 log.write(f"{time.strftime('%T')} {line}")
                 if (slot := re.match(r"Copy \S+/ledger-(\d) to", line)) and self.nodes[int(slot[1])].pidfd is None:
                     cluster.ledgers.append(self.nodes[int(slot[1])])
                     cluster.start_nodes(cluster.ledgers[-1:])
-                elif has_faults and STEP_LINE.match(line):
+                elif faults and STEP_LINE.match(line):
+                    if running_fault:
+                        self.command.send_signal(signal.SIGSTOP)
+                        try:
+                            running_fault.result()
+                        finally:
+                            self.command.send_signal(signal.SIGCONT)
                     time.sleep(self.generator.choice((0, 0.05, 0.2, 1.1)))
-                    self.take_fault()(command)
-        return command.returncode == 0
-
-    def take_fault(self) -> Callable[[Command], None]:
-        """Returns every kind of fault once before any repeats."""
-        if not self.faults:
-            self.faults = [
-                Command.kill,
-                lambda _: self.restart_nodes([self.find_leader()]),
-                lambda _: self.restart_nodes([self.find_leader()], self.restore_first_disk),
-                lambda _: self.restart_nodes(self.cluster.ledgers[-1:], lambda node: empty_directory(node.data_dir)),
-                lambda _: self.restart_nodes(self.cluster.ledgers),
-                lambda _: self.pause_leader(),
-            ]
-            self.generator.shuffle(self.faults)
-        return self.faults.pop()
-
-    def find_leader(self) -> Node:
-        """Returns the first replica during an election."""
-        rows = json.loads(self.cluster.run_operator_command(None, "--json", "cluster", "status").stdout)["replicas"]
-        names = [row["name"] for row in rows if (row["status"] or {}).get("role") == "leader"]
-        return next((node for node in self.cluster.ledgers if node.name in names), self.cluster.ledgers[0])
-
-    def restore_first_disk(self, node: Node) -> None:
-        if self.get_copy(node).exists():
-            copy_directory(self.get_copy(node) / "data", node.data_dir)
-
-    def restart_nodes(self, nodes: list[Node], change_disk: Callable[[Node], None] = lambda _: None) -> None:
-        self.cluster.kill_nodes(nodes)
-        for node in nodes:
-            change_disk(node)
-        self.cluster.start_nodes(nodes)
-        wait_until("a ready replica", lambda: self.cluster.get_state() in ("ready", "degraded"))
-
-    def pause_leader(self) -> None:
-        node = self.find_leader()
-        pause_nodes([node])
-        time.sleep(self.cluster.max_pause_s + 1)
-        send_signal([node], signal.SIGCONT)
+                    running_fault = executor.submit(self.run_fault, next(faults))
+        if running_fault:
+            running_fault.result()
+        return self.command.returncode == 0
 
     def revert_first_replicas(self) -> None:
         """They are all the voters of their own logs, and their certificates are valid in their old files."""
         cluster, first_nodes = self.cluster, [self.nodes[slot] for slot in range(FIRST_LEDGER_COUNT)]
         cluster.kill_nodes([node for node in first_nodes if node in cluster.ledgers])
         for node in first_nodes:
-            self.restore_first_disk(node)
-            node.command[-1] = str(self.get_copy(node) / "files" / "config.toml")
+            self.faults.restore_old_disk(node)
+            node.command[-1] = str(get_old_copy(cluster, node) / "files" / "config.toml")
         cluster.start_nodes(first_nodes)
         time.sleep(5)
         cluster.wait_until_ready()
@@ -218,10 +267,9 @@ class MemberChanges(Restores):
             node.command[-1] = str(cluster.root / node.name / "config.toml")
         cluster.start_nodes(node for node in first_nodes if node in cluster.ledgers)
 
-    def expect_no_failed_request(self, start: float) -> None:
+    def expect_no_failure(self, start: float, counts_attempts: bool) -> None:
         """Other keys reach their limits, and a refusal that crosses a change of the leader is a 503."""
-        self.workload.wait_until_signing()
-        end = time.monotonic()
-        attempts = [attempt for attempt in self.history.attempts if start <= attempt.start and attempt.end < end]
-        failed = [attempt for attempt in attempts if attempt.request.key == STEADY_KEY and attempt.status != 200]
+        self.history.findings += [Finding("failed-request", str(request)) for request in self.failed_requests]
+        attempts = [a for a in self.history.attempts if start <= a.start and a.request.key == STEADY_KEY]
+        failed = [attempt for attempt in attempts if attempt.status != 200 and counts_attempts]
         self.history.findings += [Finding("failed-attempt", str(attempt)) for attempt in failed]
