@@ -433,6 +433,9 @@ pub struct ReplicaStatus {
     /// By slot. The name is empty if this replica does not know the slot's region.
     #[serde(default)]
     pub regions: Appended<Vec<String>>,
+    /// One for each of `stores`: its fastest read of the record, once it has made several.
+    #[serde(default)]
+    pub store_min_latencies_us: Appended<Vec<Option<u64>>>,
 }
 
 /// A replica's copy of a peer's archive.

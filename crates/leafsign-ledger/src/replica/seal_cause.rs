@@ -94,8 +94,8 @@ impl SealCause {
                 format!("{restarted_slot} has restarted or paused, and {absent_slot} does not vote.")
             }
             Self::HeadsBehind => format!(
-                "most heads lack a committed entry, so at least one reservation store was rolled back. If only one was, run \
-                 {NOTHING_LOST}, which skips no leaf."
+                "most heads lack a committed entry, so at least one reservation store was rolled back. If only one was, or only \
+                 those of one region with at most half of the replicas, run {NOTHING_LOST}, which skips no leaf."
             ),
         }
     }
@@ -107,7 +107,7 @@ impl SealCause {
             Self::StoresMoved => "the disks of that move are lost",
             Self::StoresRolledBack => "the stores' later state is lost permanently",
             Self::NoSurvivor => "the stores were restored",
-            Self::HeadsBehind => "several stores were rolled back",
+            Self::HeadsBehind => "other stores were rolled back too",
             _ => return None,
         };
         Some(format!("Only if {condition}, run {STORES_LOST}."))

@@ -95,6 +95,7 @@ impl Replica {
             unretired_stores: Appended(unretired_stores),
             generation: Appended(self.describe_generation()),
             regions: Appended(self.raft.get_regions().list_names()),
+            store_min_latencies_us: Appended(self.stores.list_min_latencies_us()),
             membership: Appended(Some(self.describe_membership())),
             archive_verification: Appended(self.describe_prefix_verification()),
         }

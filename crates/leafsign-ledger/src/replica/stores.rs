@@ -360,6 +360,12 @@ impl Stores {
         self.records.list_stores().map(describe_store).collect()
     }
 
+    /// Returns [`Object::get_min_read_latency`] for each store of [`Self::list_statuses`].
+    pub fn list_min_latencies_us(&self) -> Vec<Option<u64>> {
+        let find_latency = |(_, address)| self.objects.find_object(address)?.get_min_read_latency();
+        self.records.list_stores().map(|it| Some(find_latency(it)?.as_micros() as u64)).collect()
+    }
+
     /// Describes each store of `logged_urls` once, by a URL that it has not denied if there is one.
     pub fn describe_unretired_stores(
         &self,

@@ -23,6 +23,8 @@ use crate::timing::{MIN_STORE_TIMEOUT, STATUS_INTERVAL, STORE_TIMEOUT};
 
 /// An operation times out after this many times the duration of the previous one of its kind.
 const TIMEOUT_FACTOR: u32 = 4;
+/// Fewer reads do not show a store's distance, since the first includes the login.
+const MIN_DISTANCE_READ_COUNT: u32 = 4;
 
 #[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub struct ObjectAddress {
@@ -102,6 +104,8 @@ pub struct Object {
     durations: [Duration; 2],
     write_latency: RoundTripEstimator,
     read_latency: RoundTripEstimator,
+    /// The shortest of the sampled reads, and their count.
+    fastest_read: Option<(Duration, u32)>,
 }
 
 #[derive(Clone, Debug)]
@@ -325,6 +329,10 @@ impl Objects {
             let latency =
                 if is_write { &mut object.write_latency } else { &mut object.read_latency };
             latency.record_sample(duration);
+            if !is_write {
+                let (fastest, count) = object.fastest_read.unwrap_or((duration, 0));
+                object.fastest_read = Some((fastest.min(duration), count.saturating_add(1)));
+            }
         }
         let unchanged = object.observation.as_ref().filter(|known| known.bytes == bytes);
         // A store that answers reads may still refuse writes.
@@ -428,6 +436,11 @@ impl Object {
     /// Returns the smoothed time of a write, or of a read if there was no write.
     pub fn get_latency(&self) -> Option<Duration> {
         self.write_latency.get_smoothed().or(self.read_latency.get_smoothed())
+    }
+
+    /// Returns the time of the fastest read, which load does not raise, once there were several.
+    pub fn get_min_read_latency(&self) -> Option<Duration> {
+        self.fastest_read.filter(|(_, count)| *count >= MIN_DISTANCE_READ_COUNT).map(|it| it.0)
     }
 
     /// Returns a time that few writes exceed, or few reads if there was no write.

@@ -36,7 +36,7 @@ pub struct Cluster {
     /// In slot order.
     pub ledgers: Vec<Node>,
     /// Free ports for nodes that a test adds.
-    region_count: usize,
+    pub region_count: usize,
     pub spare_ports: Range<u16>,
     /// The URLs for [`Self::write_spec`].
     pub reservation_stores: Vec<String>,

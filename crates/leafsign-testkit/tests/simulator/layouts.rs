@@ -156,6 +156,23 @@ fn waits_for_the_absent_region_after_the_rollback_of_another() {
 }
 
 #[test]
+fn advises_nothing_lost_after_the_rollback_of_a_region() {
+    assert_passes(&create_six_settings(), |world| {
+        sign_and_stop_majority(world, list_region(2))?;
+        let mut nodes = list_region(1);
+        nodes.extend(list_region(1).into_iter().map(get_own_store));
+        world.inject_fault(Fault::RestoreDisks { nodes, snapshot: 0 });
+        kill(world, list_replicas(world), 100);
+        let advice = wait_for_seal(world)?;
+        let (cheapest_remedy, _) = advice.split_once("--nothing-lost").expect(&advice);
+        assert!(cheapest_remedy.contains("only those of one region"), "{advice}");
+        recover_nothing_lost(world)?;
+        assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
+        keep_signing(world, 500)
+    });
+}
+
+#[test]
 fn memory_revert_of_one_replica_with_its_store_forks_nothing() {
     let mut settings = create_six_settings();
     (settings.timing.max_pause_ms, settings.timing.max_clock_error_ms) = (10_000, 10_000);

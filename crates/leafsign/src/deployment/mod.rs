@@ -7,6 +7,7 @@
 //! client.toml, client-REGION.toml, ca.pem
 //! ```
 
+mod heads;
 mod registry;
 mod slots;
 mod spec;
@@ -24,6 +25,7 @@ use leafsign_transport::{Role, TlsFiles};
 use serde::Serialize;
 use toml::{Table, Value};
 
+pub use self::heads::HeadPlacement;
 use self::registry::{AUTHORITY_DIRECTORY, KEY_ENCRYPTION_KEY_FILE, Registry};
 pub use self::slots::{change_slots, keep_slots};
 pub use self::spec::{Node, Spec};
@@ -76,6 +78,10 @@ pub fn write_deployment(
     check_key_encryption_keys(spec, output_directory, &registry.key_encryption_key)?;
     check_ledger_moves(spec, registry.get_ledger_addresses(), changes)?;
     registry.set_ledger_addresses(spec.list_ledger_addresses())?;
+    // As in release 0.4.0, the order of the stores decides until `cluster apply` has run.
+    if !spec.has_version_4_layout() || HeadPlacement::load(output_directory)?.is_some() {
+        spec.get_head_placement().save(output_directory)?;
+    }
     let is_new_generation = registry.merge_output(output_directory)?;
     let nodes = spec.list_nodes().map(|node| (node.role, &*node.name, &*node.certificate_hosts));
     let identities: Vec<_> =
@@ -135,6 +141,7 @@ pub fn write_new_nodes(
          `leafsign cluster init` with the spec of the running cluster, and install its files"
     );
     registry.set_ledger_addresses(addresses)?;
+    spec.get_head_placement().save(output_directory)?;
     let mut issued_names = Vec::new();
     for (node, config) in spec.list_nodes().zip(configs) {
         let Node { role, name, certificate_hosts, .. } = node;
@@ -166,6 +173,13 @@ pub fn read_ledger_addresses(output_directory: &Path) -> anyhow::Result<Vec<Stri
         true => Ok(Registry::open(output_directory)?.get_ledger_addresses().to_vec()),
         false => Ok(Vec::new()),
     }
+}
+
+/// Loads the spec at `path`, with the slots and the heads' stores of the latest run.
+pub fn load_deployed_spec(path: &Path, output_directory: &Path) -> anyhow::Result<Spec> {
+    let spec =
+        Spec::load(path)?.with_slots(keep_slots, &read_ledger_addresses(output_directory)?)?;
+    spec.with_heads(&HeadPlacement::load(output_directory)?.unwrap_or_default())
 }
 
 /// Returns the path of `node`'s configuration file.
@@ -271,8 +285,7 @@ fn create_node_config(spec: &Spec, node: &Node) -> anyhow::Result<Table> {
             let indexes = Vec::from_iter(spec.head_stores.iter().map(|index| *index as i64));
             table.insert(HEADS_FIELD.into(), indexes.into());
         }
-        // Release 0.4.0 refuses the field, so the layouts that it runs go without it.
-        if ![3, 5].contains(&spec.ledgers.len()) || ![1, 3].contains(&urls.len()) {
+        if !spec.has_version_4_layout() {
             table.insert("regions".into(), spec.list_ledger_regions().into());
         }
         table.insert(STORES_FIELD.into(), urls.into());

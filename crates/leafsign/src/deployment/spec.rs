@@ -16,6 +16,7 @@ use leafsign_transport::Role;
 use serde::Deserialize;
 use toml::{Table, Value};
 
+use super::heads::HeadPlacement;
 use super::slots::{LedgerEntry, assign_first_slots};
 use crate::node::{HEADS_FIELD, STORES_FIELD, check_head_stores, parse_store_urls};
 
@@ -115,6 +116,29 @@ impl Spec {
         Self::from_file(&self.path, self.file, addresses)
     }
 
+    /// Unless the file has `head_stores`, keeps each store in the region that `previous` shows for it.
+    /// Call it after [`Self::with_slots`].
+    pub fn with_heads(mut self, previous: &HeadPlacement) -> anyhow::Result<Self> {
+        let find_ledger = |(address, _): &LedgerEntry| {
+            let node = self.ledgers.iter().find(|node| node.address == *address)?;
+            Some((node.find_slot()?, node.region.as_str()))
+        };
+        let ledgers =
+            Vec::from_iter(self.file.list_ledger_entries()?.iter().filter_map(find_ledger));
+        let stores = previous.place_heads(&ledgers, &self.get_store_layout().record_urls);
+        let stores = stores.filter(|_| self.file.head_stores.is_none());
+        for ((slot, _), store) in ledgers.iter().zip(stores.into_iter().flatten()) {
+            self.head_stores[usize::from(slot.0)] = store;
+        }
+        check_head_stores(&self.reservation_stores, &self.head_stores, self.get_slots())?;
+        Ok(self)
+    }
+
+    /// Returns whether release 0.4.0 runs this count of replicas and stores. It refuses `regions`.
+    pub fn has_version_4_layout(&self) -> bool {
+        [3, 5].contains(&self.ledgers.len()) && [1, 3].contains(&self.reservation_stores.len())
+    }
+
     pub fn get_slots(&self) -> SlotSet {
         SlotSet::from_addresses(&self.ledger_addresses)
     }
@@ -122,6 +146,13 @@ impl Spec {
     pub fn get_store_layout(&self) -> StoreLayout {
         let urls = Vec::from_iter(self.reservation_stores.iter().map(ToString::to_string));
         StoreLayout::new(&urls, &self.head_stores, self.get_slots())
+    }
+
+    pub(super) fn get_head_placement(&self) -> HeadPlacement {
+        HeadPlacement::from_urls(
+            self.get_store_layout().head_urls.iter(),
+            &self.list_ledger_regions(),
+        )
     }
 
     pub fn list_nodes(&self) -> impl Iterator<Item = &Node> {

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 
 use crate::deployment::{
-    Changes, Node, OPERATOR_FILE, OPERATORS, Report, Spec, has_authority, keep_slots,
-    read_ledger_addresses, write_deployment,
+    Changes, Node, OPERATOR_FILE, OPERATORS, Report, Spec, has_authority, load_deployed_spec,
+    write_deployment,
 };
 use crate::files::get_parent_directory;
 use crate::operator::OperatorOptions;
@@ -42,8 +42,7 @@ pub struct ReplaceArgs {
 }
 
 pub fn run_init(args: InitArgs, options: &GlobalOptions) -> anyhow::Result<()> {
-    let spec = Spec::load(&args.spec)?;
-    let spec = spec.with_slots(keep_slots, &read_ledger_addresses(&args.output_directory)?)?;
+    let spec = load_deployed_spec(&args.spec, &args.output_directory)?;
     let is_new = !has_authority(&args.output_directory);
     let layout = spec.get_store_layout();
     // An existing cluster must be able to renew its certificates.
@@ -82,9 +81,8 @@ pub fn run_init(args: InitArgs, options: &GlobalOptions) -> anyhow::Result<()> {
 }
 
 pub async fn run_replace(args: ReplaceArgs, options: &GlobalOptions) -> anyhow::Result<()> {
-    let spec = Spec::load(&args.spec)?;
     let directory = find_output_directory(&args.operator)?;
-    let spec = spec.with_slots(keep_slots, &read_ledger_addresses(directory)?)?;
+    let spec = load_deployed_spec(&args.spec, directory)?;
     let node = spec.list_nodes().find(|node| node.name == args.node);
     let node_names = spec.list_nodes().map(|node| node.name.as_str());
     let names: Vec<_> = node_names.chain(OPERATORS.map(|(_, name)| name)).collect();

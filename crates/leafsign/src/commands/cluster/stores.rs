@@ -8,7 +8,8 @@ use leafsign_protocol::operator::{MoveOptions, OperatorRequest, ReplicaStatus, S
 use leafsign_store::StoreUrl;
 
 use super::status::ClusterStatus;
-use crate::deployment::{Spec, keep_slots};
+use crate::deployment::{HeadPlacement, Spec, keep_slots};
+use crate::files::get_parent_directory;
 use crate::operator::{Operator, OperatorOptions};
 use crate::output::print_result;
 use crate::{GlobalOptions, UsageError};
@@ -101,7 +102,9 @@ pub async fn run_move(args: MoveArgs, options: &GlobalOptions) -> anyhow::Result
     let spec = Spec::load(&args.spec)?;
     let operator = args.operator.connect().await?;
     let addresses = operator.list_addresses().await?;
-    let Spec { reservation_stores, head_stores, .. } = spec.with_slots(keep_slots, &addresses)?;
+    let heads = find_head_placement(&operator, &args.operator).await?;
+    let Spec { reservation_stores, head_stores, .. } =
+        spec.with_slots(keep_slots, &addresses)?.with_heads(&heads)?;
     let urls: Vec<_> = reservation_stores.iter().map(ToString::to_string).collect();
     let move_options =
         Appended(MoveOptions { head_stores: head_stores.clone(), ..MoveOptions::default() });
@@ -123,6 +126,20 @@ pub async fn run_move(args: MoveArgs, options: &GlobalOptions) -> anyhow::Result
          rerun `leafsign cluster init` with this spec, copy each replica's whole directory to it, and \
          restart one after another.";
     print_stores(&operator, advice, options).await
+}
+
+/// Returns the placement that `cluster init` will continue from. If it has recorded one, and the
+/// authority is offline, the replicas know their regions.
+async fn find_head_placement(
+    operator: &Operator,
+    options: &OperatorOptions,
+) -> anyhow::Result<HeadPlacement> {
+    if let Some(heads) = HeadPlacement::load(get_parent_directory(&options.operator_config))? {
+        return Ok(heads);
+    }
+    let statuses = operator.get_statuses().await.into_iter().flatten();
+    let latest = statuses.filter(|it| !it.regions.0.is_empty()).max_by_key(|it| it.applied);
+    Ok(latest.as_ref().map(HeadPlacement::from_status).unwrap_or_default())
 }
 
 /// Returns whether a replica votes with its own head in its store of `head_stores`, and reads the records in

@@ -2,6 +2,7 @@
 
 mod fixture;
 
+use leafsign_protocol::operator::ReplicaStatus;
 use leafsign_testkit::cluster::{Node, wait_until};
 
 use self::fixture::{APPLY, ChangingCluster};
@@ -16,6 +17,31 @@ fn grows_replaces_replicas_and_shrinks_without_a_failed_request() {
     cluster.removed_nodes.iter().for_each(Node::kill);
     load.finish(&cluster);
     cluster.recorded.assert_nothing_lost();
+}
+
+#[test]
+fn keeps_each_head_in_its_region_when_the_new_stores_are_appended() {
+    let mut cluster = ChangingCluster::start();
+    cluster.write_spec(&[0, 1, 2, 3, 4, 5]);
+    // Region N has the slots and the stores N and N + 3.
+    let nodes = &mut cluster.recorded.fixture.cluster;
+    nodes.region_count = 3;
+    nodes.ledgers.sort_by_key(|node| node.name.as_bytes().last().map(|digit| digit % 3));
+    nodes.write_spec();
+    nodes.ledgers.sort_by_key(|node| node.name.clone());
+    let process = cluster.spawn_apply();
+    assert!(process.wait_for_exit().success(), "{}", process.read_log());
+    cluster.assert_ready();
+
+    let nodes = cluster.get_cluster();
+    let find_head_url = |status: Option<ReplicaStatus>| Some(status?.head.0?.url);
+    let head_urls = wait_until("every replica answers", || {
+        nodes.get_statuses().into_iter().map(find_head_url).collect::<Option<Vec<_>>>()
+    });
+    assert_eq!(head_urls, nodes.reservation_stores);
+    // The slots take the stores in turn, which needs no field.
+    cluster.recorded.run_shell("leafsign cluster init spec.toml --output-directory .");
+    cluster.recorded.run_shell("! grep head_stores ledger-*/config.toml");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! `leafsign cluster apply`: brings a running cluster's replicas and stores to those of a spec.
 //!
-//! The command keeps no state but the new ledgers' slots. The log holds each step that has begun, and
+//! The command keeps no state but the new ledgers' slots and stores. The log holds each step that has begun, and
 //! the leaders finish it, so a rerun plans the rest.
 
 mod plan;
@@ -20,7 +20,8 @@ use self::progress::{Observation, wait_for_cluster};
 use super::init::{find_output_directory, print_report};
 use crate::GlobalOptions;
 use crate::deployment::{
-    Changes, Spec, change_slots, read_ledger_addresses, write_deployment, write_new_nodes,
+    Changes, HeadPlacement, Spec, change_slots, read_ledger_addresses, write_deployment,
+    write_new_nodes,
 };
 use crate::operator::{Operator, OperatorOptions};
 use crate::output::{print_result, quote_path};
@@ -55,7 +56,9 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     let first =
         wait_for_cluster(&operator, |it| it.describe_pending_work(SlotSet::default())).await?;
     let present_addresses = list_present_addresses(&operator, &first, &recorded_addresses);
-    let spec = spec.with_slots(change_slots, &present_addresses)?;
+    let heads =
+        HeadPlacement::load(directory)?.unwrap_or(HeadPlacement::from_status(&first.leader));
+    let spec = spec.with_slots(change_slots, &present_addresses)?.with_heads(&heads)?;
     let (target, target_slots) = (spec.get_store_layout(), spec.get_slots());
     let steps = plan_change(&first, &target)?;
     let descriptions = Vec::from_iter(steps.iter().map(|step| describe_step(step, &spec)));

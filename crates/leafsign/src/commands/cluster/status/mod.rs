@@ -292,6 +292,7 @@ pub(super) mod tests {
             generation: Default::default(),
             membership: Default::default(),
             regions: Default::default(),
+            store_min_latencies_us: Default::default(),
         };
         edit(&mut status);
         ReplicaRow {

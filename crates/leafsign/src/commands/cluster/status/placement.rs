@@ -1,7 +1,55 @@
 //! What the loss or the rollback of one store would cost.
 
-use leafsign_ledger::reservations::StoreLayout;
+use leafsign_ledger::consensus::Regions;
+use leafsign_ledger::reservations::{StoreLayout, compute_store_id};
+use leafsign_protocol::Slot;
 use leafsign_protocol::operator::ReplicaStatus;
+
+/// A store is in another region if a replica there reads it this much faster, and twice as fast.
+const MIN_REGION_DISTANCE_US: u64 = 15_000;
+
+/// A head whose store is in another region than its replica.
+pub struct RemoteHead<'a> {
+    pub slot: Slot,
+    pub url: &'a str,
+    /// The replica that reads the store fastest.
+    pub nearest_slot: Slot,
+}
+
+pub fn merge_regions(statuses: &[&ReplicaStatus]) -> Regions {
+    let mut regions = Regions::default();
+    statuses.iter().for_each(|it| regions.add_missing(&Regions::from_names(&it.regions.0)));
+    regions
+}
+
+/// No file states a store's region, so this compares the replicas' fastest reads.
+pub fn list_remote_heads<'a>(statuses: &[&'a ReplicaStatus]) -> Vec<RemoteHead<'a>> {
+    let regions = merge_regions(statuses);
+    let find_remote_head = |status: &&'a ReplicaStatus| {
+        let (slot, url) = (status.id.slot, status.head.0.as_ref()?.url.as_str());
+        let latencies = statuses.iter().filter_map(|other| {
+            let mut stores = other.stores.iter().zip(&other.store_min_latencies_us.0);
+            let store = stores.find(|(it, _)| compute_store_id(&it.url) == compute_store_id(url));
+            Some(((*store?.1)?, other.id.slot))
+        });
+        let (own_us, _) = latencies.clone().filter(|it| regions.are_colocated(slot, it.1)).min()?;
+        let (nearest_us, nearest_slot) = latencies.min()?;
+        let is_remote = own_us > (nearest_us + MIN_REGION_DISTANCE_US).max(2 * nearest_us);
+        is_remote.then_some(RemoteHead { slot, url, nearest_slot })
+    };
+    statuses.iter().filter_map(find_remote_head).collect()
+}
+
+/// Returns a warning for each of [`list_remote_heads`].
+pub fn describe_remote_heads(statuses: &[&ReplicaStatus]) -> Vec<String> {
+    let describe_head = |RemoteHead { slot, url, nearest_slot }| {
+        format!(
+            "the head of {slot} is in {url}, which is in the region of {nearest_slot}. The loss of that region \
+             stops both. Set `head_stores` in the spec, and run `leafsign cluster apply`."
+        )
+    };
+    list_remote_heads(statuses).into_iter().map(describe_head).collect()
+}
 
 /// Returns the stores that `statuses` report, if all `replica_count` replicas have answered.
 fn find_layout(statuses: &[&ReplicaStatus], replica_count: usize) -> Option<StoreLayout> {

@@ -9,6 +9,7 @@ use leafsign_protocol::operator::{ReplicaStatus, StoreState, StoreStatus};
 use serde::Serialize;
 
 use super::advice::is_voting;
+use super::placement::{list_remote_heads, merge_regions};
 
 /// Each stands for the worst choice of its replica, store or region.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
@@ -40,6 +41,8 @@ struct Layout {
     /// Those that hold the record, and answer.
     usable_store_ids: BTreeSet<u64>,
     regions: Regions,
+    /// The stores that are outside the region of a head in them, each with a replica of its own region.
+    remote_stores: Vec<(u64, Slot)>,
 }
 
 #[derive(Clone, Copy)]
@@ -88,10 +91,12 @@ pub fn assess_tolerance(
         std::iter::zip(unknown, unused_ids).for_each(|(replica, id)| replica.store_id = Some(id));
     }
     let usable = stores.iter().filter(|store| store.state == StoreState::Current);
-    let mut regions = Regions::default();
-    statuses.iter().for_each(|it| regions.add_missing(&Regions::from_names(&it.regions.0)));
+    let (regions, store_count) = (merge_regions(statuses), stores.len());
+    let remote_heads = list_remote_heads(statuses).into_iter();
+    let remote_stores =
+        remote_heads.map(|it| (compute_store_id(it.url), it.nearest_slot)).collect();
     let usable_store_ids = usable.map(|store| compute_store_id(&store.url)).collect();
-    Layout { replicas, store_count: stores.len(), usable_store_ids, regions }.assess_faults()
+    Layout { replicas, store_count, usable_store_ids, regions, remote_stores }.assess_faults()
 }
 
 impl Layout {
@@ -127,7 +132,11 @@ impl Layout {
                 has_regions.then(|| without_region.iter().all(Self::survives_restart)),
             ),
             (Fault::StoreRollback, Some(!is_majority(max_store_size, count))),
-            (Fault::RegionRollback, has_regions.then(|| !is_majority(max_region_size, count))),
+            (
+                Fault::RegionRollback,
+                has_regions
+                    .then(|| !is_majority(max_region_size, count) && self.has_regional_heads()),
+            ),
             // Only two majorities of an even count share two voters.
             (Fault::MemoryRevert, Some(count.is_multiple_of(2) && max_store_size == 1)),
             // The others must outvote its state.
@@ -141,6 +150,18 @@ impl Layout {
                 .collect()
         };
         FaultTolerance { survived: list_faults(true), not_survived: list_faults(false) }
+    }
+
+    /// Returns whether each store's heads are of its own region, as the quorum rule assumes.
+    fn has_regional_heads(&self) -> bool {
+        let is_regional = |first: &Replica| {
+            let mut others = self
+                .replicas
+                .iter()
+                .filter(|it| it.store_id.is_some() && it.store_id == first.store_id);
+            others.all(|other| self.regions.are_colocated(first.slot, other.slot))
+        };
+        self.remote_stores.is_empty() && self.replicas.iter().all(is_regional)
     }
 
     fn find_max_group_size(&self, are_grouped: impl Fn(&Replica, &Replica) -> bool) -> usize {
@@ -160,11 +181,15 @@ impl Layout {
         layout
     }
 
-    /// Removes the replicas in the region of `slot`, and the stores of their heads.
+    /// Removes the replicas in the region of `slot`, and every store that may be there. One without a head
+    /// may be anywhere.
     fn remove_region(&self, slot: Slot) -> Self {
         let is_removed = |other| self.regions.are_colocated(slot, other);
         let removed = self.replicas.iter().filter(|replica| is_removed(replica.slot));
-        let store_ids = removed.filter_map(|replica| replica.store_id);
+        let has_head = |id: &u64| self.replicas.iter().any(|it| it.store_id == Some(*id));
+        let store_ids = (removed.filter_map(|replica| replica.store_id))
+            .chain(self.remote_stores.iter().filter(|it| is_removed(it.1)).map(|it| it.0))
+            .chain(self.usable_store_ids.iter().copied().filter(|id| !has_head(id)));
         store_ids.fold(self.stop_replicas(is_removed), |layout, id| layout.remove_store(id))
     }
 
@@ -190,6 +215,9 @@ impl Layout {
 
 #[cfg(test)]
 mod tests {
+    use leafsign_protocol::operator::HeadStatus;
+
+    use super::super::tests::create_row;
     use super::Fault::*;
     use super::*;
 
@@ -206,6 +234,7 @@ mod tests {
             store_count: usable_store_ids.len(),
             usable_store_ids,
             regions: Regions::from_names(&Vec::from_iter(regions.chars().map(String::from))),
+            remote_stores: Vec::new(),
         }
     }
 
@@ -224,6 +253,40 @@ mod tests {
             let tolerance = create_layout(stores, regions).assess_faults();
             assert_eq!(tolerance.not_survived, expected, "stores {stores} in regions {regions:?}");
         }
+    }
+
+    /// Slots and stores 0 and 3 are in region 0, and so on. Regions are 65 ms apart.
+    fn assess_six_replicas(head_stores: [u8; 6]) -> FaultTolerance {
+        let stores = Vec::from_iter((0..6).map(|index| StoreStatus {
+            url: format!("s3://store-{index}"),
+            state: StoreState::Current,
+            error: None,
+            written_at_ms: None,
+            latency_us: None,
+        }));
+        let rows = Vec::from_iter((0..6).zip(head_stores).map(|(slot, head_store)| {
+            create_row(slot, |status| {
+                let get_latency_us =
+                    |store: u8| Some(if store % 3 == slot % 3 { 400 } else { 65_400 });
+                status.store_min_latencies_us.0 = (0..6).map(get_latency_us).collect();
+                status.regions.0 = (0..6).map(|slot| (slot % 3).to_string()).collect();
+                (status.stores, status.is_voter) = (stores.clone(), true);
+                status.voting_replicas = (0..6).map(Slot).collect();
+                let url = stores[usize::from(head_store)].url.clone();
+                status.head.0 = Some(HeadStatus { url, ..HeadStatus::default() });
+            })
+        }));
+        let statuses = Vec::from_iter(rows.iter().filter_map(|row| row.status.as_ref()));
+        assess_tolerance((0..6).map(Slot), &statuses, &stores)
+    }
+
+    #[test]
+    fn survives_no_fault_of_a_region_with_heads_in_other_regions() {
+        assert_eq!(assess_six_replicas([0, 1, 2, 3, 4, 5]).not_survived, []);
+        let expected = [RegionLoss, RestartWithoutRegion, RegionRollback];
+        assert_eq!(assess_six_replicas([0, 2, 4, 1, 3, 5]).not_survived, expected);
+        let shared = create_layout("012012", "aabbcc").assess_faults();
+        assert!(expected.iter().all(|fault| shared.not_survived.contains(fault)), "{shared:?}");
     }
 
     #[test]

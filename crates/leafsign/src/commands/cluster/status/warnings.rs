@@ -67,6 +67,7 @@ pub fn list_warnings(
     }
     warnings.extend(list_clock_warnings(statuses));
     warnings.extend(super::placement::describe_placement(statuses, replicas.len()));
+    warnings.extend(super::placement::describe_remote_heads(statuses));
     for row in replicas.iter().filter(|row| row.has_version_mismatch()) {
         warnings.push(format!("{VERSION_MISMATCH} between this command and {}.", row.name));
     }

@@ -1,0 +1,202 @@
+//! Which store holds which head after a change of a spec without `head_stores`.
+//!
+//! A spec does not state its stores' regions. Their order gives a new cluster its placement. Afterwards
+//! a store belongs to the region whose head it has held, wherever the list has it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use leafsign_ledger::reservations::compute_store_id;
+use leafsign_process::config::load_toml;
+use leafsign_protocol::Slot;
+use leafsign_protocol::operator::ReplicaStatus;
+use serde::{Deserialize, Serialize};
+
+use super::registry::AUTHORITY_DIRECTORY;
+use crate::files::{SECRET_MODE, replace_file};
+
+const PLACEMENT_FILE: &str = "heads.toml";
+
+/// The heads of a cluster before a change. Without any, the order of the stores decides.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HeadPlacement {
+    heads: Vec<PlacedHead>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PlacedHead {
+    slot: Slot,
+    /// Empty if it is unknown.
+    region: String,
+    store: String,
+}
+
+/// A ledger of the changed spec, and its region.
+pub(super) type Ledger<'a> = (Slot, &'a str);
+
+impl HeadPlacement {
+    /// Returns the placement of the latest run, if that has recorded one.
+    pub fn load(output_directory: &Path) -> anyhow::Result<Option<Self>> {
+        let path = get_path(output_directory);
+        Ok(path.exists().then(|| load_toml(&path)).transpose()?)
+    }
+
+    /// Returns the placement that a replica has applied.
+    pub fn from_status(status: &ReplicaStatus) -> Self {
+        let urls = status.membership.0.iter().flat_map(|membership| &membership.head_urls);
+        Self::from_urls(urls, &status.regions.0)
+    }
+
+    pub(super) fn save(&self, output_directory: &Path) -> anyhow::Result<()> {
+        replace_file(&get_path(output_directory), &toml::to_string(self)?, SECRET_MODE)
+    }
+
+    /// Returns an index into `urls` for each of `ledgers`, which are in the order of the spec. Returns
+    /// `None` if this placement shows the region of no store, or has a store with heads of two regions.
+    pub(super) fn place_heads(
+        &self,
+        ledgers: &[Ledger<'_>],
+        urls: &[String],
+    ) -> Option<Vec<usize>> {
+        let find_store = |head: &PlacedHead| {
+            urls.iter().position(|url| compute_store_id(url) == compute_store_id(&head.store))
+        };
+        let mut store_regions = BTreeMap::new();
+        for head in &self.heads {
+            if let Some((store, region)) = find_store(head).zip(self.find_region(head, ledgers))
+                && *store_regions.entry(store).or_insert(region) != region
+            {
+                return None;
+            }
+        }
+        store_regions.first_key_value()?;
+        let find_present_store = |slot| find_store(self.heads.iter().find(|it| it.slot == slot)?);
+
+        let mut stores = vec![None; ledgers.len()];
+        for (index, (slot, _)) in ledgers.iter().enumerate() {
+            stores[index] = find_present_store(*slot).filter(|it| !stores.contains(&Some(*it)));
+        }
+        for (store, region) in &store_regions {
+            let mut indexes = 0..ledgers.len();
+            let index = indexes.find(|it| stores[*it].is_none() && ledgers[*it].1 == *region);
+            if let Some(index) = index.filter(|_| !stores.contains(&Some(*store))) {
+                stores[index] = Some(*store);
+            }
+        }
+        let new_stores =
+            Vec::from_iter((0..urls.len()).filter(|it| !store_regions.contains_key(it)));
+        for (index, store) in
+            choose_ledgers(ledgers, &stores, new_stores.len()).into_iter().zip(new_stores)
+        {
+            stores[index] = Some(store);
+            store_regions.insert(store, ledgers[index].1);
+        }
+        for (index, (slot, region)) in ledgers.iter().enumerate() {
+            let get_rank = |store: &usize| {
+                let head_count = stores.iter().filter(|it| **it == Some(*store)).count();
+                let is_remote = store_regions.get(store) != Some(region);
+                (is_remote, head_count, find_present_store(*slot) != Some(*store))
+            };
+            stores[index] = stores[index].or((0..urls.len()).min_by_key(get_rank));
+        }
+        stores.into_iter().collect()
+    }
+
+    /// Both lists are by slot.
+    pub(super) fn from_urls<'a>(
+        head_urls: impl Iterator<Item = &'a String>,
+        regions: &[String],
+    ) -> Self {
+        let create_head = |(slot, url): (u8, &String)| PlacedHead {
+            slot: Slot(slot),
+            region: regions.get(usize::from(slot)).cloned().unwrap_or_default(),
+            store: url.clone(),
+        };
+        let heads = (0..=u8::MAX).zip(head_urls).filter(|(_, url)| !url.is_empty());
+        Self { heads: heads.map(create_head).collect() }
+    }
+
+    /// Returns the name that the region of `head` has in `ledgers`, also after a rename.
+    fn find_region<'a>(&self, head: &PlacedHead, ledgers: &[Ledger<'a>]) -> Option<&'a str> {
+        let colocated =
+            self.heads.iter().filter(|it| it.region == head.region && !it.region.is_empty());
+        let mut heads = [head].into_iter().chain(colocated);
+        let ledger = heads.find_map(|head| ledgers.iter().find(|(slot, _)| *slot == head.slot));
+        Some(ledger.or(ledgers.iter().find(|(_, region)| *region == head.region))?.1)
+    }
+}
+
+/// Returns the indexes of up to `count` ledgers without a store. The regions with the fewest come first.
+fn choose_ledgers(
+    ledgers: &[Ledger<'_>],
+    stores: &[Option<usize>],
+    count: usize,
+) -> BTreeSet<usize> {
+    let mut chosen = BTreeSet::new();
+    for _ in 0..count {
+        let has_store = |index: &usize| stores[*index].is_some() || chosen.contains(index);
+        let count_region_stores = |index: &usize| {
+            (0..ledgers.len())
+                .filter(|it| ledgers[*it].1 == ledgers[*index].1 && has_store(it))
+                .count()
+        };
+        let next = (0..ledgers.len()).filter(|it| !has_store(it)).min_by_key(count_region_stores);
+        chosen.extend(next);
+    }
+    chosen
+}
+
+fn get_path(output_directory: &Path) -> PathBuf {
+    output_directory.join(AUTHORITY_DIRECTORY).join(PLACEMENT_FILE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `previous` has a store and a region for each slot. `ledgers` has pairs of a slot and a region.
+    /// Returns the store of each ledger.
+    fn place_heads(previous: (&str, &str), ledgers: &str, stores: &str) -> Option<String> {
+        let format_urls =
+            |names: &str| Vec::from_iter(names.chars().map(|it| format!("file:///{it}")));
+        let regions = Vec::from_iter(previous.1.chars().map(String::from));
+        let placement = HeadPlacement::from_urls(format_urls(previous.0).iter(), &regions);
+        let ledgers = ledgers.split(' ').map(|it| (Slot(it[..1].parse().unwrap()), &it[1..]));
+        let indexes = placement.place_heads(&Vec::from_iter(ledgers), &format_urls(stores))?;
+        Some(indexes.into_iter().map(|index| &stores[index..=index]).collect())
+    }
+
+    const GROWN: (&str, &str) = ("abcABC", "xyzxyz");
+
+    #[test]
+    fn keeps_each_head_in_its_region() {
+        let six = "0x 3x 1y 4y 2z 5z";
+        for (previous, ledgers, stores, expected) in [
+            // The new stores are appended or interleaved, and the replicas know no regions.
+            (("abc", ""), six, "abcABC", "aAbBcC"),
+            (("abc", ""), six, "aAbBcC", "aAbBcC"),
+            (("abc", ""), six, "cba", "aabbcc"),
+            (("abcabc", "xyzxyz"), six, "abcABC", "aAbBcC"),
+            (GROWN, six, "CBAcba", "aAbBcC"),
+            (GROWN, six, "CBA", "AABBCC"),
+            (GROWN, "0x 1y 2z", "CBA", "ABC"),
+            // Two machines are replaced and keep their stores, also in a renamed region.
+            (GROWN, "0x 6x 7y 4y 2z 5z", "abcABC", "aAbBcC"),
+            (GROWN, "0w 6w 7y 4y 2z 5z", "abcABC", "aAbBcC"),
+            // A region is replaced.
+            (GROWN, "6w 7w 1y 4y 2z 5z", "bcBCdD", "dDbBcC"),
+            (GROWN, "1y 4y 2z 5z 6w 7w", "dbc", "bbccdd"),
+        ] {
+            let placed = place_heads(previous, ledgers, stores);
+            assert_eq!(placed.as_deref(), Some(expected), "{previous:?}, {ledgers}, {stores}");
+        }
+    }
+
+    #[test]
+    fn leaves_the_placement_to_the_order_without_a_regional_store() {
+        assert_eq!(place_heads(("abc", "xyz"), "0x 1y 2z", "def"), None);
+        assert_eq!(place_heads(("aaa", "xyz"), "0x 1y 2z", "abc"), None);
+    }
+}
