@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `frame`, `record` | the encoding of the stream |
 //! | `segments`, `writer`, `migration` | the files that hold the stream |
-//! | `checksums` | what reveals valid records that were not appended there |
+//! | `checksums`, `span_table` | what reveals valid records that were not appended there |
 //! | `prefix`, `block_hashes`, `block_copies`, `record_proofs` | the hashed blocks of the records that have no anchors |
 //! | `index` | the indexes on disk, and the request lookup |
 //! | `reader`, `search`, `scrub` | reads beside the appends |
@@ -27,6 +27,7 @@ mod record_proofs;
 mod scrub;
 mod search;
 mod segments;
+mod span_table;
 #[cfg(feature = "synthetic")]
 mod synthetic;
 mod writer;
@@ -104,7 +105,8 @@ impl Archive {
 
     pub fn is_own_file(name: &str) -> bool {
         [migration::FILE_NAME, migration::INDEX_FILE_NAME, index::tail::FILE_NAME].contains(&name)
-            || [checksums::FILE_NAME, block_hashes::FILE_NAME].contains(&name)
+            || name == block_hashes::FILE_NAME
+            || span_table::SpanTable::is_own_file(name)
             || segments::parse_file_name(name).is_some()
             || Self::is_index_file(name)
     }
@@ -224,8 +226,9 @@ impl Archive {
         self.index.get_mut().review_filters(exhausted_keys)
     }
 
-    /// Lets the index write partitions, which release 0.4.0 does not know.
+    /// Lets the archive write partitions and pages of checksums, which release 0.4.0 does not know.
     pub fn enable_partitions(&self) {
+        self.reader.catalog.checksums.table.enable_pages();
         self.reader.catalog.enable_partitions();
     }
 
@@ -303,6 +306,7 @@ impl Archive {
         let catalog = self.reader.catalog.clone();
         catalog.record_checkpoint_len(self.len())?;
         catalog.record_copy_start(start);
+        catalog.checksums.table.enable_pages();
         self.flush()?;
         catalog.checksums.record_checkpoint_len(self.len());
         catalog.segments.sync()?;

@@ -62,7 +62,7 @@ impl ArchiveReader {
         let runs_end =
             self.catalog.list_runs().last().map_or(0, |run| run.get_coverage().range.end);
         // The indexing verifies whole spans.
-        let stops_indexing = offset >= self.catalog.checksums.find_span_start(runs_end);
+        let stops_indexing = offset >= self.catalog.checksums.find_span_start(runs_end)?;
         let proofs = match start < segments.get_hashed_len() {
             true => self.load_record_proofs()?,
             false => None,

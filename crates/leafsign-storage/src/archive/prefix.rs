@@ -58,7 +58,7 @@ impl Archive {
             previous.is_some_and(|it| it.hashes == hashes && it.is_index_verified);
         let installed = InstalledHashes { hashes, is_accepted, is_index_verified };
         catalog.segments.set_installed_hashes(Some(installed));
-        catalog.checksums.remove_prefix(prefix_len);
+        catalog.checksums.remove_prefix(prefix_len)?;
         if is_replaced {
             catalog.segments.remove_overlays(0..prefix_len);
             catalog.record_repair();

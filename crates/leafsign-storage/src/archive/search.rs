@@ -6,7 +6,7 @@ use std::sync::Arc;
 use leafsign_protocol::request_id::unquote_request_id;
 
 use super::ArchiveReader;
-use super::checksums::{DAMAGED_SPAN_DETAIL, MAX_WINDOW_LEN};
+use super::checksums::DAMAGED_SPAN_DETAIL;
 use super::frame::is_anchored_frame;
 use super::index::Catalog;
 use super::index::terms::{
@@ -15,6 +15,7 @@ use super::index::terms::{
 use super::index::{Placeholder, Run};
 use super::record::{BindingRecord, LostRequests, Record, describe_damage, parse_records_at};
 use super::segments::{PLACEHOLDER_DETAIL, Segments};
+use super::span_table::MAX_WINDOW_LEN;
 use crate::Result;
 use crate::error::ensure_argument;
 

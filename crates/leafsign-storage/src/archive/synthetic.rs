@@ -8,12 +8,14 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use super::frame::{ANCHORED_OVERHEAD_LEN, Anchor};
-use super::index::builder::{Builder, MERGE_FAN_IN, RunWriter};
+use super::index::Catalog;
+use super::index::builder::{Builder, MERGE_FAN_IN, RunWriter, split_chunks};
 use super::index::partition::{PartitionEntry, PartitionWriter, compute_key_group};
 use super::index::run::Coverage;
 use super::index::terms::{Entry, HASH_BITS, REMAINDER_BITS, Table};
 use super::record::{BLOB_PREFIX_LEN, MAX_BLOB_LEN, encode_blob};
 use super::segments::Segments;
+use super::span_table::Span;
 use crate::error::ensure_argument;
 use crate::{Archive, Result};
 
@@ -67,6 +69,10 @@ impl Archive {
         let merged_end = merged_end.last().unwrap_or(1);
         let first_filled = first_number.next_multiple_of(merged_end).min(end_number);
         filler.write_records(&catalog.segments, &(first_number..end_number))?;
+        if history.has_partitions {
+            catalog.checksums.table.enable_pages();
+        }
+        filler.write_checksums(&catalog, &(first_number..end_number))?;
         run_in_parallel(&ranges, |chunks| {
             let count_bindings = |total_count: u64, end: u64| {
                 let product =
@@ -188,6 +194,24 @@ impl Filler {
         shared.write_at(self.locate_chunk(chunks.end) - 1, &[0])
     }
 
+    /// Each record is one span, so there are half as many as in a real archive.
+    fn write_checksums(&self, catalog: &Catalog, chunks: &Range<u64>) -> Result<()> {
+        let range = self.locate_chunk(chunks.start)..self.locate_chunk(chunks.end);
+        let mut zeros = crc32fast::Hasher::new();
+        zeros.update(&vec![0; self.record_len as usize - BLOB_PREFIX_LEN]);
+        let spans = self.list_offsets(chunks).map(|start| {
+            let mut hasher = crc32fast::Hasher::new();
+            hasher.update(&self.get_header(start));
+            hasher.combine(&zeros);
+            let span = Span { start, len: self.record_len, checksum: hasher.finalize() };
+            (span.get_end(), span)
+        });
+        let table = &catalog.checksums.table;
+        table.lock_for_update(range.clone())?.spans.extend(spans);
+        catalog.segments.set_flushed_len(range.end);
+        table.write_files()
+    }
+
     fn write_run(
         &self,
         builder: &Builder<'_>,
@@ -223,18 +247,6 @@ fn encode_header(offset: u64, blob: &[u8]) -> [u8; BLOB_PREFIX_LEN] {
     let mut record = Vec::new();
     encode_blob(&mut record, Some(Anchor { offset, history_hash: [0; 4] }), FILLER_KIND, blob);
     *record.first_chunk().expect("a record has a header")
-}
-
-/// Returns the longest aligned ranges that fill `chunks`, as merges leave them.
-fn split_chunks(mut chunks: Range<u64>, max_count: u64) -> Vec<Range<u64>> {
-    Vec::from_iter(std::iter::from_fn(|| {
-        let Range { start, end } = chunks;
-        let counts = (0..).map(|level| MERGE_FAN_IN.pow(level)).take_while(|count| {
-            *count <= max_count && start.is_multiple_of(*count) && start + count <= end
-        });
-        chunks.start += counts.last()?;
-        Some(start..chunks.start)
-    }))
 }
 
 /// Yields `count` ascending values, one at random from each equal part of `range`.

@@ -47,7 +47,7 @@ impl Writer {
         let (start, end) = (self.segments.get_flushed_len(), self.len());
         self.segments.write_at(start, &self.buffer)?;
         self.segments.set_flushed_len(end);
-        self.checksums.insert_records(start, &self.buffer);
+        self.checksums.insert_records(start, &self.buffer)?;
         self.buffer.clear();
         let crosses_multiple = |len| start / len != end / len;
         match &self.writeback {

@@ -78,6 +78,33 @@ impl Builder<'_> {
         Ok(run)
     }
 
+    /// Returns the runs between `previous` and `next`. Returns none if a record is damaged, or if the chunks
+    /// no longer end where `next` starts.
+    pub fn fill_gap(
+        &self,
+        previous: Option<&Coverage>,
+        next: &Coverage,
+        max_chunk_count: u64,
+    ) -> Result<Vec<Run>> {
+        let (first_number, mut start) = previous.map_or((0, 0), |it| (it.chunks.end, it.range.end));
+        let (gap, mut runs) = (first_number..next.chunks.start, Vec::new());
+        tracing::warn!(chunks = ?gap, "rebuilding a missing or damaged archive index");
+        for chunks in split_chunks(gap, max_chunk_count) {
+            let run = match self.build_run(chunks, start) {
+                Err(error @ StorageError::Io { .. }) => return Err(error),
+                Err(error) => {
+                    tracing::warn!(%error, "discarding the later indexes");
+                    return Ok(Vec::new());
+                }
+                Ok(run) => run,
+            };
+            run.filters.write().clear();
+            start = run.get_coverage().range.end;
+            runs.push(run);
+        }
+        Ok(if start == next.range.start { runs } else { Vec::new() })
+    }
+
     /// Merges consecutive runs, and leaves their files. The result has all its filters loaded.
     pub fn merge_runs(&self, runs: &[Arc<Run>]) -> Result<Run> {
         let mut binding_counts = BTreeMap::new();
@@ -297,6 +324,18 @@ impl<'a> RunWriter<'a> {
         let run = Run::new(self.output.finish(&footer_bytes)?, footer, &footer_bytes);
         Ok(Run { filters: filters.into(), ..run })
     }
+}
+
+/// Returns the longest aligned ranges that fill `chunks`, as merges leave them.
+pub fn split_chunks(mut chunks: Range<u64>, max_count: u64) -> Vec<Range<u64>> {
+    Vec::from_iter(std::iter::from_fn(|| {
+        let Range { start, end } = chunks;
+        let counts = (0..).map(|level| MERGE_FAN_IN.pow(level)).take_while(|count| {
+            *count <= max_count && start.is_multiple_of(*count) && start + count <= end
+        });
+        chunks.start += counts.last()?;
+        Some(start..chunks.start)
+    }))
 }
 
 /// Returns the index that each key has in the run's footer.

@@ -14,7 +14,7 @@ use super::filter_budget::{FilterBudget, KeyUsage};
 use super::filters::Filters;
 use super::partition::{HashRange, Partition};
 use super::partition_set::PartitionSet;
-use super::run::Run;
+use super::run::{Coverage, Footer, Run};
 use super::tail::TailWriter;
 use super::terms::{Table, TermHasher, ZONE_LEN};
 use super::view::IndexView;
@@ -131,8 +131,17 @@ impl Catalog {
         if self.segments.get_flushed_len() == 0 {
             self.tail_writer.remove_file(&*self.segments.file_system)?;
         }
+        let fill_gap = |previous: Option<&Coverage>, next: &Footer| {
+            let builder = Builder {
+                segments: &self.segments,
+                checksums: &self.checksums,
+                hasher: TermHasher::new(&next.hash_key),
+                is_cancelled: &AtomicBool::new(false),
+            };
+            builder.fill_gap(previous, &next.coverage, options.index.max_run_chunk_count)
+        };
         let runs = Vec::from_iter(
-            Run::open_all(&self.segments, |run, range| {
+            Run::open_all(&self.segments, fill_gap, |run, range| {
                 self.tail_writer.save_run(&*self.segments.file_system, run, range)
             })?
             .into_iter()
@@ -201,14 +210,16 @@ impl Catalog {
         self.stale_offset.lock().take()
     }
 
-    /// Durably removes the file of the run that covers `offset`.
+    /// Durably removes the files of the run that covers `offset`, and of the later ones.
     pub fn remove_run_file(&self, offset: u64) -> Result<()> {
         let (runs, file_system) = (self.list_runs(), &self.segments.file_system);
-        let run = runs.iter().find(|run| run.get_coverage().range.contains(&offset));
-        run.map_or(Ok(()), |run| {
-            file_system.remove_file(&run.file.name)?;
-            file_system.sync_directory()
-        })
+        let mut removed = runs.iter().filter(|run| run.get_coverage().range.end > offset);
+        let Some(first) = removed.next() else { return Ok(()) };
+        // A start keeps the runs after a missing one, so those must be gone first.
+        removed.try_for_each(|run| file_system.remove_file(&run.file.name))?;
+        file_system.sync_directory()?;
+        file_system.remove_file(&first.file.name)?;
+        file_system.sync_directory()
     }
 
     /// Returns the first record of each zone after the runs.

@@ -303,7 +303,7 @@ impl RequestIndex {
             let records = writer.read_records(offset, SCAN_READ_LEN)?;
             self.insert_records(&records, offset)?;
             if self.open_memtable.range.end <= self.catalog.segments.get_flushed_len() {
-                self.catalog.checksums.insert_records(offset, &records);
+                self.catalog.checksums.insert_records(offset, &records)?;
                 self.publish_closed_chunks()?;
                 self.catalog.wait_for_builder();
             }

@@ -71,9 +71,11 @@ impl Run {
     /// Returns the longest runs that index a prefix of `segments`, and durably removes all other
     /// index files: they must be gone before other records take their offsets.
     ///
-    /// Before that, `save_cut_run` gets a run that ends beyond the archive, and the range of it to keep.
+    /// `fill_gap` builds the missing runs between the previous one and an intact later one, if it can.
+    /// Before the removal, `save_cut_run` gets a run that ends beyond the archive, and the range of it to keep.
     pub fn open_all(
         segments: &Segments,
+        fill_gap: impl Fn(Option<&Coverage>, &Footer) -> Result<Vec<Self>>,
         save_cut_run: impl FnOnce(&Self, Range<u64>) -> Result<()>,
     ) -> Result<Vec<Self>> {
         let file_system = &*segments.file_system;
@@ -83,13 +85,22 @@ impl Run {
             file_system.list_files()?.iter().filter_map(|name| parse_file_name(name)),
         );
         candidates.sort_by_key(|chunks| (chunks.start, std::cmp::Reverse(chunks.end)));
+        let mut has_unfilled_gap = false;
         for chunks in candidates {
             let previous = runs.last().map(|run| &run.footer);
-            if chunks.start != previous.map_or(0, |footer| footer.coverage.chunks.end) {
+            let next_number = previous.map_or(0, |footer| footer.coverage.chunks.end);
+            if chunks.start < next_number || has_unfilled_gap {
                 continue;
             }
             match Self::open(segments, &chunks, previous) {
-                Ok(Some(run)) if run.get_coverage().range.end > len => cut_run = Some(run),
+                Ok(Some(run)) if run.get_coverage().range.end > len => {
+                    cut_run = Some(run).filter(|_| chunks.start == next_number).or(cut_run)
+                }
+                Ok(Some(run)) if chunks.start > next_number => {
+                    let filled = fill_gap(previous.map(|it| &it.coverage), &run.footer)?;
+                    has_unfilled_gap = filled.is_empty();
+                    runs.extend(filled.into_iter().chain((!has_unfilled_gap).then_some(run)));
+                }
                 Ok(run) => runs.extend(run),
                 Err(error @ StorageError::Io { .. }) => return Err(error),
                 Err(error) => tracing::warn!(%error, "rebuilding an archive index"),
@@ -154,7 +165,7 @@ impl Run {
         Ok(entries)
     }
 
-    /// Returns `None` unless the run continues `previous`, and matches the records or they are damaged.
+    /// Returns `None` unless the run can follow `previous`, and matches the records or they are damaged.
     /// It compares no run that ends beyond the archive with the records.
     fn open(
         segments: &Segments,
@@ -166,8 +177,10 @@ impl Run {
         let footer: Footer = leafsign_protocol::decode(&footer_bytes)
             .map_err(|error| StorageError::from_corruption(&name, error))?;
         let Coverage { range, last_record: (offset, checksum), .. } = &footer.coverage;
+        let (next_number, next_offset) =
+            previous.map_or((0, 0), |it| (it.coverage.chunks.end, it.coverage.range.end));
         let is_current = footer.coverage.chunks == *chunks
-            && range.start == previous.map_or(0, |previous| previous.coverage.range.end)
+            && range.start.cmp(&next_offset) == chunks.start.cmp(&next_number)
             && previous.is_none_or(|previous| previous.hash_key == footer.hash_key)
             && (range.end > segments.get_flushed_len()
                 || segments.read_unverified(*offset, checksum.len()).is_ok_and(|bytes| bytes == checksum)

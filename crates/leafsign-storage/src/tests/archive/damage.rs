@@ -213,3 +213,25 @@ fn repair_of_an_unreadable_header_keeps_the_other_blocks() {
     reader.repair(0, &records.unwrap()).unwrap();
     assert!(read_file(&disk, FIRST_SEGMENT) == segment);
 }
+
+#[test]
+fn rebuilds_only_the_run_whose_footer_is_damaged_or_whose_file_is_missing() {
+    let (intact_disk, len) = create_filled_disk(1500);
+    let names = list_files(&intact_disk, RUN_PREFIX);
+    // A start does not read this frame, so the damage remains unless the run is built again.
+    intact_disk.flip_bit(&names[2], 8 * 40);
+    let expected_files = read_files(&intact_disk, RUN_PREFIX);
+    assert!(names.len() >= 4, "{names:?}");
+    for (name, is_missing) in [(&names[0], false), (&names[1], false), (&names[1], true)] {
+        let disk = intact_disk.deep_copy();
+        match is_missing {
+            true => disk.remove_file(name).unwrap(),
+            false => _ = disk.flip_bit(name, 8 * (read_file(&disk, name).len() as u64 - 1)),
+        }
+        // A rebuild that does not continue the intact runs would use another hash key.
+        let options = StorageOptions { hash_seed: [2; 16], ..create_options() };
+        let archive = Archive::open(share_disk(&disk), &options, len).unwrap();
+        assert!(read_files(&disk, RUN_PREFIX) == expected_files, "{name}");
+        check_bindings(&archive, 1500, 1);
+    }
+}

@@ -631,3 +631,73 @@ fn keeps_reporting_a_span_after_a_copy_that_ends_before_its_misplaced_record() {
     reader.discard_span_checksum(offset).unwrap();
     assert!(!reader.list_damage().unwrap().contains(&offset));
 }
+
+/// A page covers 32 segments.
+const PAGE_LEN: u64 = 32 * SEGMENT_LEN;
+
+/// Appends records without anchors up to `len`, each of which is valid in the place of any other.
+fn append_equal_blobs(archive: &mut Archive, len: u64, first_byte: u8) -> u64 {
+    archive.enable_partitions();
+    for byte in (first_byte..=u8::MAX).cycle().take(((len - archive.len()) / 1000) as usize) {
+        archive.append_blob(1, &[byte; 991]).unwrap();
+    }
+    fill_archive(archive, 0..0)
+}
+
+/// Returns whether the checksums reveal a copy of the record at `offset` over the next one.
+fn is_misplacement_found(disk: &MemoryFileSystem, len: u64, offset: u64) -> bool {
+    let disk = disk.deep_copy();
+    let reader = open_archive(&disk, len).unwrap().create_reader();
+    assert!(reader.read_unverified(offset, 2000).is_ok());
+    write_stream(&disk, SEGMENT_LEN, offset + 1000, &reader.read_raw(offset, len, 0).unwrap());
+    is_corrupt(reader.verify_placement(offset + 1000))
+}
+
+#[test]
+fn checkpoint_writes_only_the_latest_checksums_and_a_read_loads_the_others() {
+    let disk = MemoryFileSystem::new();
+    let mut archive = open_archive(&disk, 0).unwrap();
+    append_equal_blobs(&mut archive, 3 * PAGE_LEN, 0);
+    let early_len = read_file(&disk, CHECKSUMS_FILE).len();
+    let len = append_equal_blobs(&mut archive, 9 * PAGE_LEN, 0);
+    assert!(read_file(&disk, CHECKSUMS_FILE).len() < early_len * 5 / 4);
+    for offset in [0, PAGE_LEN - 1000, 5 * PAGE_LEN, 8 * PAGE_LEN] {
+        assert!(is_misplacement_found(&disk, len, offset), "offset {offset}");
+    }
+
+    // The scrub computes a lost page again, and no other is written.
+    let [lost_name, other_name] = [3, 1].map(|number| format!("{CHECKSUMS_FILE}-{number:06}"));
+    let expected = read_file(&disk, &lost_name);
+    disk.flip_bit(&lost_name, 200);
+    assert!(!is_misplacement_found(&disk, len, 3 * PAGE_LEN));
+    let mut archive = open_archive(&disk, len).unwrap();
+    archive
+        .create_reader()
+        .scrub(&mut crate::ScrubCursor::new(3 * PAGE_LEN), PAGE_LEN as usize)
+        .unwrap();
+    disk.remove_file(&other_name).unwrap();
+    fill_archive(&mut archive, 0..0);
+    assert_eq!(read_file(&disk, &lost_name), expected);
+    assert!(disk.open_file(&other_name).unwrap().is_none());
+}
+
+#[test]
+fn pages_of_truncated_records_apply_to_no_later_ones() {
+    for operation_count in (0..24).step_by(3) {
+        let disk = MemoryFileSystem::new();
+        let mut archive = open_archive(&disk, 0).unwrap();
+        let kept_len = append_equal_blobs(&mut archive, 2 * PAGE_LEN + 5000, 0);
+        append_equal_blobs(&mut archive, 6 * PAGE_LEN, 0);
+        archive.truncate(kept_len).unwrap();
+        disk.set_operation_limit(Some(operation_count));
+        _ = archive.create_sync_job().and_then(|job| job.run());
+        disk.set_operation_limit(None);
+        disk.lose_power(operation_count);
+        let len =
+            append_equal_blobs(&mut open_archive(&disk, kept_len).unwrap(), 7 * PAGE_LEN, 100);
+        let reader = open_archive(&disk, len).unwrap().create_reader();
+        scrub_once(&reader);
+        assert!(!reader.has_suspected_damage());
+        assert!(is_misplacement_found(&disk, len, 2 * PAGE_LEN));
+    }
+}
