@@ -131,7 +131,9 @@ impl<W: Write> ExportWriter<W> {
             text_len = end_offset;
         }
         self.writer.write_all(&page.text[..text_len])?;
-        if let Some(gap) = page.gap.filter(|_| !self.is_complete()) {
+        // The pages of the bindings that share a lost context all have its gap.
+        let is_new = |gap: &AuditGap| self.head != self.expected_head && !self.gaps.contains(gap);
+        if let Some(gap) = page.gap.filter(is_new) {
             let mut line = Vec::new();
             append_line(&mut line, &GapLine { gap });
             self.writer.write_all(&line)?;

@@ -10,7 +10,7 @@ use super::keys::{decode_state, list_keys};
 use super::prefix::PrefixHasher;
 use super::{Backup, Generation, Piece, Result, VERSION_1_ARCHIVE, VERSION_1_CHECKPOINT, refuse};
 use crate::disk::{Metadata, is_restored_file, write_checkpoint, write_metadata};
-use crate::state::AuditScan;
+use crate::state::{AuditScan, BlobKind, Context};
 use crate::storage::{
     Archive, BlockLayout, FileSystem, Record, StorageError, StorageOptions, get_whole_records_len,
     parse_records_at,
@@ -36,6 +36,8 @@ pub struct Verification {
     pub sectorless_key_count: usize,
     /// How the records contradict the state's audit chain. Each is valid, but some were lost or overwritten.
     pub audit_chain_failure: Option<String>,
+    /// Whether the archive has fewer audit records than the state counts, as after a loss.
+    pub lacks_audit_records: bool,
     /// Whether the records without anchors differ from those that the ledger has verified or accepted.
     pub has_other_prefix: bool,
     /// Whether an operator has accepted that such records are missing, so that the chain cannot match.
@@ -165,10 +167,12 @@ impl Backup {
             key_count: keys.len(),
             sectorless_key_count: state.keys.iter().filter(|it| !it.sectors.is_accepted()).count(),
             audit_chain_failure: None,
+            lacks_audit_records: false,
             has_other_prefix: false,
             is_prefix_accepted: state.prefix_anchor.is_some_and(|anchor| anchor.is_accepted),
         };
         let (mut audit_scan, mut has_lost_prefix_record) = (AuditScan::default(), false);
+        let mut audit_record_count = 0;
         let mut prefix =
             PrefixHasher::new(BlockLayout::new(state.unanchored_archive_len, self.segment_len));
         self.read_records(generation, |records, offset| {
@@ -177,7 +181,13 @@ impl Backup {
                 verification.record_count += 1;
                 let (range, record) = item?;
                 match &record {
-                    Record::Binding(_) => verification.binding_count += 1,
+                    Record::Binding(binding) => {
+                        verification.binding_count += 1;
+                        let is_lost =
+                            |start| state.accepted_losses.covers_range(&(start..start + 1));
+                        audit_record_count +=
+                            u64::from(!Context::find_offset(binding).is_some_and(is_lost));
+                    }
                     Record::Placeholder(_) => {
                         let range = offset + range.start as u64..offset + range.end as u64;
                         match state.accepted_losses.covers_range(&range) {
@@ -187,7 +197,8 @@ impl Backup {
                         has_lost_prefix_record |= range.start < state.unanchored_archive_len;
                         summaries.extract_if(range, |_, _| true).for_each(drop);
                     }
-                    Record::Blob { bytes, .. } => {
+                    Record::Blob { kind, bytes } => {
+                        audit_record_count += u64::from(*kind == BlobKind::AdminAction as u8);
                         let summary = summaries.entry(offset + range.start as u64);
                         summary.and_modify(|summary| summary.extend_from_slice(bytes));
                     }
@@ -197,6 +208,8 @@ impl Backup {
             Ok(())
         })?;
         verification.audit_chain_failure = state.verify_audit_chain(&audit_scan).err();
+        verification.lacks_audit_records =
+            audit_record_count < state.audit_head.wait_for_head().record_count;
         // One digest covers the whole prefix, so a placeholder in it leaves nothing to compare.
         verification.has_other_prefix = !has_lost_prefix_record
             && state

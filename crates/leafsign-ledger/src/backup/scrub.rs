@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::manifest::{Page, Piece};
-use super::{Backup, Result};
+use super::{Backup, Generation, Result};
 
 /// A pass takes at most this long, and reads at least [`MIN_BYTES_PER_SECOND`].
 const PASS_SECONDS: u64 = 7 * 86_400;
@@ -118,6 +118,20 @@ impl Backup {
             return Ok(false);
         }
         self.write_object(piece.get_name(), bytes).map(|()| true)
+    }
+
+    /// Forgets the earlier generations that need `piece`, unless the next one needs it too. Returns whether
+    /// it did. A later generation has replaced the piece's records, so no replica need have its bytes.
+    pub fn discard_superseded_piece(&mut self, piece: Piece) -> bool {
+        if self.pieces.contains(&piece) {
+            return false;
+        }
+        let needs_piece = |(_, generation): &(&String, &Generation)| {
+            self.list_pieces_after(generation, piece.get_range().start).any(|it| *it == piece)
+        };
+        let names = self.generations.iter().filter(needs_piece).map(|(name, _)| name.clone());
+        self.discard_generations(&names.collect());
+        true
     }
 
     /// Forgets the generations that need one of `names`; `remove_expired_generations` removes them.

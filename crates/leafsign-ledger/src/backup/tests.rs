@@ -136,6 +136,7 @@ fn verification_reports_each_binding_that_another_has_overwritten() {
         let verification = verify_latest(&disk, &create_key_encryption_key()).unwrap();
         assert_eq!(verification.binding_count, 41);
         assert!(verification.audit_chain_failure.unwrap().contains("hash chain differs"));
+        assert!(!verification.lacks_audit_records, "an accepted loss would excuse this");
     }
 }
 
@@ -462,4 +463,24 @@ fn ignores_a_generation_that_expires_after_the_listing() {
     let mut backup = Backup::open_store(Arc::new(store), ManifestCache::default()).unwrap();
     assert_eq!(backup.reconstruct_generations().unwrap(), [""; 0]);
     assert_eq!(backup.select_generation(None).unwrap().number, 3);
+}
+
+#[test]
+fn discards_the_generations_of_a_damaged_piece_only_if_it_is_superseded() {
+    let disk = create_backup_disk(1);
+    let mut backup = open_backup(&disk).unwrap();
+    let [superseded, current] = [backup.pieces[0], backup.pieces[1]];
+    assert!(backup.replace_records(0, &[0; 10]).unwrap());
+    backup
+        .commit_checkpoint(&decode_checkpoint(VERSION_1_FILES[1].1.to_vec()).unwrap().unwrap())
+        .unwrap();
+    assert!(!backup.discard_superseded_piece(current));
+    assert_eq!(backup.list_generations().count(), 2);
+    assert!(backup.discard_superseded_piece(superseded));
+    backup.remove_expired_generations(1).unwrap();
+    assert_eq!(
+        Vec::from_iter(open_backup(&disk).unwrap().list_generations().map(|it| it.number)),
+        [2]
+    );
+    assert!(disk.open_file(&superseded.get_name()).unwrap().is_none());
 }

@@ -11,7 +11,9 @@ use leafsign_protocol::{Refusal, TeamId, TokenHash, decode};
 
 use super::snapshot::Snapshot;
 use crate::state::{ADMIN_TEAM_ID, BlobKind, Context};
-use crate::storage::{ArchiveReader, EVENT_BLOB_KIND, Record, SearchFilter, StorageError};
+use crate::storage::{
+    ArchiveReader, BindingRecord, EVENT_BLOB_KIND, Record, SearchFilter, StorageError,
+};
 
 /// Bounds the work of one page: this many bytes of the archive, or 512 scattered reads.
 const MAX_READ_BYTES: u64 = 32 << 20;
@@ -23,7 +25,7 @@ const RECORD_OVERHEAD_BYTES: usize = 48;
 
 const _: () = assert!(BlobKind::AdminAction as u8 == EVENT_BLOB_KIND);
 
-/// Records, the cursor after them, and a gap at that cursor.
+/// Records, the cursor after them, and the lost context of some of them.
 type Matches = (Vec<AuditRecord>, Option<u64>, Option<AuditGap>);
 
 impl Snapshot {
@@ -49,37 +51,34 @@ impl Snapshot {
             .limit
             .unwrap_or(DEFAULT_AUDIT_PAGE_ITEM_COUNT)
             .clamp(1, MAX_AUDIT_PAGE_ITEM_COUNT);
-        let mut range = query.cursor.unwrap_or(0)..self.archive_len;
+        let (mut range, mut next_gap) = (query.cursor.unwrap_or(0)..self.archive_len, None);
         // A page ends at the first accepted loss that may have matched, and the next starts after it.
-        (page.records, page.next_cursor) = loop {
+        (page.records, page.next_cursor, page.gap) = loop {
             match self.read_records(archive, &filter, range.clone(), limit as usize) {
                 Err(StorageError::DamagedRecord { offset, .. })
                     if range.contains(&offset)
                         && let Some(gap) = self.find_accepted_gap(archive, offset) =>
                 {
-                    (range.end, page.gap) = (offset, Some(gap));
+                    (range.end, next_gap) = (offset, Some(gap));
                 }
                 // A context can start inside a placeholder.
                 Err(StorageError::DamagedRecord { offset, .. }) if archive.is_lost(offset) => {
                     return Ok(Err(Refusal::RecordDamaged { offset }));
                 }
-                result => {
-                    let (records, next_cursor, gap) = result?;
-                    page.gap = gap.or(page.gap);
-                    break (records, next_cursor.filter(|_| gap.is_none()));
-                }
+                result => break result?,
             }
         };
-        page.gap = page.gap.filter(|_| page.next_cursor.is_none());
-        if let Some(gap) = page.gap {
-            page.next_cursor =
-                Some(gap.offset + gap.byte_count).filter(|it| *it < self.archive_len);
+        if let Some(gap) = next_gap.filter(|_| page.next_cursor.is_none()) {
+            // A page has one gap, so after a lost context the next page reports this one.
+            let cursor = gap.offset + if page.gap.is_none() { gap.byte_count } else { 0 };
+            page.next_cursor = Some(cursor).filter(|it| *it < self.archive_len);
+            page.gap = page.gap.or(next_gap);
         }
         Ok(Ok(AdminReply::Audit(page)))
     }
 
-    /// Returns the first matches in `range`, and the start of the range that is left. If that starts with a
-    /// binding whose context is in an accepted loss, it also returns that binding as a gap.
+    /// Returns the first matches in `range`, and the start of the range that is left. A binding whose context
+    /// is in an accepted loss has no annotations and no claims, and that loss is the page's gap.
     fn read_records(
         &self,
         archive: &ArchiveReader,
@@ -88,11 +87,23 @@ impl Snapshot {
         limit: usize,
     ) -> Result<Matches, StorageError> {
         let (mut records, mut byte_count) = (Vec::new(), 0);
-        let (mut contexts, mut failure) = (BTreeMap::new(), None);
-        let mut add_record = |record: Record<'_>| {
+        let (mut contexts, mut failure, mut page_gap) = (BTreeMap::new(), None, None);
+        let mut add_record = |mut record: Record<'_>| {
             if let Err(error) = load_context(archive, &record, &mut contexts) {
-                failure = Some(error);
-                return ControlFlow::Break(());
+                let gap = match error {
+                    StorageError::DamagedRecord { offset, .. } => {
+                        self.find_accepted_gap(archive, offset)
+                    }
+                    _ => None,
+                };
+                if gap.is_none() || page_gap.is_some_and(|it| Some(it) != gap) {
+                    failure = Some(error);
+                    return ControlFlow::Break(());
+                }
+                page_gap = gap;
+                if let Record::Binding(BindingRecord { attribution: Some(it), .. }) = &mut record {
+                    it.data.clear();
+                }
             }
             let Some(record) = self.state.convert_to_audit_record(record, &contexts) else {
                 return ControlFlow::Continue(());
@@ -106,20 +117,9 @@ impl Snapshot {
         };
         let next_cursor = archive.search(filter, range, MAX_READ_BYTES, &mut add_record)?;
         match failure {
-            Some(StorageError::DamagedRecord { offset: context_offset, .. })
-                if self
-                    .state
-                    .accepted_losses
-                    .covers_range(&(context_offset..context_offset + 1))
-                    && archive.is_lost(context_offset)
-                    && let Some(offset) = next_cursor =>
-            {
-                let byte_count = archive.read_raw(offset, self.archive_len, 0)?.len() as u64;
-                Ok((records, next_cursor, Some(AuditGap { offset, byte_count })))
-            }
             // The next page starts at the binding whose context has failed.
             Some(error) if records.is_empty() => Err(error),
-            _ => Ok((records, next_cursor, None)),
+            _ => Ok((records, next_cursor, page_gap)),
         }
     }
 

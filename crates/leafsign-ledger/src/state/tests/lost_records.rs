@@ -116,3 +116,18 @@ fn every_replica_binds_a_lost_request_again_after_the_acceptance() {
         assert_eq!(look_up(fixture, "lost"), Lookup::Bound { leaf: 2 });
     });
 }
+
+/// `Rebind` does not say which counter the replaced leaf moves to, and release 0.4.0 reads that from the record.
+#[test]
+#[should_panic(expected = "known issue: a rebind waits for a lost binding")]
+fn known_issue_rebind_of_version_4_waits_for_a_lost_binding() {
+    let (mut fixture, _) = create_fixture(Damage::Record);
+    fixture.apply_valid([create_faulty_skip(0..1)]);
+    let can_check = |fixture: &mut Fixture| {
+        let item = create_item("lost", Verdict::Rebind(2));
+        fixture.state.read_checked_records(&item, &Records::Archive(&mut fixture.archive)).is_ok()
+    };
+    assert!(can_check(&mut fixture), "the key has only faulty leaves");
+    Arc::make_mut(&mut Arc::make_mut(&mut fixture.state.keys[0]).voided_leaves).insert(1..2);
+    assert!(can_check(&mut fixture), "known issue: a rebind waits for a lost binding");
+}

@@ -338,14 +338,20 @@ impl BackupJob<'_> {
             let result = read_range(source, mark, Part::Archive, piece.get_range()).await;
             let bytes = result.map_err(|error| self.convert_transfer_error(source, error))?;
             let (name, slot) = (piece.get_name(), source.slot);
-            if !self.update_backup(move |backup| backup.repair_piece(piece, bytes)).await? {
+            if self.update_backup(move |backup| backup.repair_piece(piece, bytes)).await? {
+                eprintln!("warning: {name} was damaged or missing; repaired it from {slot}");
+            } else if self.access_backup(|backup| Ok(backup.discard_superseded_piece(piece)))? {
+                eprintln!(
+                    "warning: {name} is damaged or missing, and later generations have replaced \
+                     its records; the generations that need it will be removed"
+                );
+            } else {
                 let error = anyhow!(
                     "{name} is damaged in the backup, and so is its copy on {slot}; if no replica \
                      has it, use a new --output-directory"
                 );
                 return Err(BackupError::Transient(error));
             }
-            eprintln!("warning: {name} was damaged or missing; repaired it from {slot}");
         }
         for range in self.access_backup(|backup| Ok(backup.list_placeholder_ranges()))? {
             // The source may still lack these records.

@@ -34,6 +34,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         key_count,
         sectorless_key_count,
         audit_chain_failure,
+        lacks_audit_records,
         has_other_prefix,
         is_prefix_accepted,
     } = (backup.verify_generation(&generation, key.as_ref()))
@@ -55,7 +56,8 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     let is_chain_verified = audit_chain_failure.is_none();
     let prefix_failure = has_other_prefix
         .then(|| "its records from before release 0.4.0 differ from the ledger's".into());
-    let lacks_records = is_prefix_accepted || accepted_loss_len > 0;
+    // A loss that leaves every audit record explains no other hash.
+    let lacks_records = is_prefix_accepted || (accepted_loss_len > 0 && lacks_audit_records);
     if let Some(cause) = audit_chain_failure.filter(|_| !lacks_records).or(prefix_failure) {
         bail!(
             "generation {number} of {location} can be restored, but records in it were overwritten: \

@@ -51,21 +51,32 @@ fn lost_context_costs_only_the_audit_records_of_its_job() {
     recorded.assert_failure("leafsign audit search --request-id first", "is damaged");
 }
 
-#[test]
-fn audit_search_passes_the_bindings_of_a_context_whose_loss_is_accepted() {
+/// Accepts the loss of a context, and asserts that its binding lacks only its annotations.
+fn assert_binding_is_exported(loses_index: bool) {
     let recorded = super::lost_records::start_cluster();
-    let signature = lose_context(&recorded, true);
-    let status = recorded.wait_for_status("degraded", "accept-lost-records");
-    let byte_count = status.split_once("--byte-count ").unwrap().1.split('`').next().unwrap();
-    wait_until("the ledger accepts the loss", || {
-        let command = format!("leafsign cluster accept-lost-records --byte-count {byte_count}");
-        recorded.fixture.is_successful(&command).then_some(())
-    });
+    let signature = lose_context(&recorded, loses_index);
+    super::lost_records::accept_placeholders(&recorded);
     recorded.wait_for_status("ready", "");
     assert_eq!(sign_file(&recorded, "first", COMMIT), signature);
-    wait_until("the search passes the gaps", || {
-        let output = recorded.run_shell("leafsign audit search --key key --json || true");
-        assert!(!output.contains("\"first\""), "a binding lacks its annotations: {output}");
-        output.contains("intact-commit").then_some(())
+    let export = wait_until("the export passes the gap", || {
+        let command = "leafsign audit export --output log.jsonl >&2 && cat log.jsonl || true";
+        Some(recorded.run_shell(command)).filter(|export| !export.is_empty())
     });
+    let find_line = |text: &str| export.lines().find(|line| line.contains(text)).expect(text);
+    assert!(!find_line("\"request_id\":\"first\"").contains("annotations"), "{export}");
+    assert!(find_line("\"request_id\":\"other\"").contains("intact-commit"), "{export}");
+    assert_eq!(export.matches("{\"gap\":").count(), 1, "{export}");
+    recorded.assert_failure("leafsign audit verify log.jsonl", "states the loss of");
+    let output = recorded.run_shell("leafsign audit search --request-id first 2>&1");
+    assert!(output.contains("first") && output.contains("may be incomplete"), "{output}");
+}
+
+#[test]
+fn exports_the_bindings_of_a_context_whose_loss_is_accepted() {
+    assert_binding_is_exported(false);
+}
+
+#[test]
+fn exports_the_bindings_of_a_context_that_was_lost_with_its_index() {
+    assert_binding_is_exported(true);
 }

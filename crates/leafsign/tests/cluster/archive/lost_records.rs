@@ -148,7 +148,7 @@ fn signs_after_the_loss_of_a_record_and_its_index() {
 }
 
 /// Runs the command in the status's warning, and returns its count of bytes.
-fn accept_placeholders(recorded: &RecordedCluster) -> u64 {
+pub fn accept_placeholders(recorded: &RecordedCluster) -> u64 {
     wait_until("the ledger accepts the loss", || {
         let status = recorded.run_shell("leafsign cluster status 2>&1 || true");
         let (_, rest) = status.split_once("--byte-count ")?;
@@ -243,4 +243,35 @@ fn backups_and_searches_state_an_accepted_loss_of_a_record() {
 #[test]
 fn backups_and_searches_state_an_accepted_loss_of_a_record_and_its_index() {
     check_accepted_loss(true);
+}
+
+#[test]
+fn backup_passes_a_damaged_piece_whose_placeholder_a_later_generation_has_replaced() {
+    const BACKUP_COMMAND: &str = "leafsign cluster backup --output backup 2>&1 || true";
+    let recorded = start_cluster();
+    let fixture = &recorded.fixture;
+    ["lost-request", "intact-request"]
+        .into_iter()
+        .for_each(|id| _ = fixture.sign_on(0, id).unwrap());
+    let segment_path = get_segment_path(&fixture.cluster.ledgers[0]);
+    let offset = find_binding_offset(&fixture.cluster.ledgers[0], "lost-request");
+    restart_with_damage(&recorded, |node| flip_binding_bit(node, "lost-request"));
+    wait_until("a backup has the placeholder", || {
+        let output = recorded.run_shell("! leafsign cluster backup --output backup 2>&1");
+        output.contains("is saved and can be restored, but lacks").then_some(())
+    });
+    let piece_name = recorded.run_shell("ls backup/archive-* | head -1");
+    let file = std::fs::OpenOptions::new().write(true).open(segment_path).unwrap();
+    file.write_all_at(b"lost-request", offset as u64).unwrap();
+    wait_until("a backup has the record", || {
+        recorded.run_shell(BACKUP_COMMAND).contains("backed up to").then_some(())
+    });
+
+    recorded.run_shell(&format!("chmod u+w {0}; echo damage > {0}", piece_name.trim()));
+    let output = wait_until("a backup succeeds", || {
+        let output = recorded.run_shell(BACKUP_COMMAND);
+        output.contains("backed up to").then_some(output)
+    });
+    assert!(output.contains("later generations have replaced its records"), "{output}");
+    recorded.run_shell("leafsign cluster verify-backup --backup backup");
 }
