@@ -13,7 +13,7 @@ import time
 import tomllib
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack, closing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -42,6 +42,7 @@ class Node:
     # A pidfd, unlike a PID, never refers to a later process.
     pidfd: int | None = None
     process: subprocess.Popen[bytes] | None = None
+    command_prefix: list[str] = field(default_factory=list)
 
     def has_exited(self, timeout_s: float = 0) -> bool:
         return self.pidfd is None or bool(select.select([self.pidfd], [], [], timeout_s)[0])
@@ -124,6 +125,8 @@ class Cluster:
         self.command_prefix: list[str] = []
         # The address of each node that is not at `LOOPBACK_ADDRESS`.
         self.node_addresses: dict[str, str] = {}
+        # Whether the spec gives the replicas the host name `localhost`.
+        self.has_named_ledgers = False
 
     @property
     def nodes(self) -> list[Node]:
@@ -205,7 +208,7 @@ class Cluster:
         """Writes spec.toml for the current `stores`, and runs `cluster init`."""
         store_urls = [store.url for store in self.stores] or [(self.directory / "reservation-store").as_uri()]
         hosts = [self.node_addresses.get(node.name, LOOPBACK_ADDRESS) for node in self.nodes]
-        ledgers = [f'"{hosts[slot]}:{self.base_port + slot}"' for slot in range(len(self.ledgers))]
+        ledgers = [self.format_ledger(hosts[slot], self.base_port + slot) for slot in range(len(self.ledgers))]
         signers = [
             f'{{ host = "{host}", port = {node.port}, name = "{node.name}" }}'
             for host, node in zip(hosts[len(ledgers) :], self.signers, strict=True)
@@ -229,6 +232,10 @@ class Cluster:
         for node in self.nodes if self._relay else ():
             self.relay.redirect_node(node.name, self.root / node.name / "config.toml")
 
+    def format_ledger(self, host: str, port: int) -> str:
+        address = f'"{host}:{port}"'
+        return f'{{ host = "localhost:{port}", listen = {address} }}' if self.has_named_ledgers else address
+
     def _start_and_bootstrap(self) -> None:
         self.start_nodes(self.nodes)
         self.bootstrap_ledger()
@@ -243,7 +250,7 @@ class Cluster:
             assert node.pidfd is None, f"{node.name} is running"
             with (self.root / "logs" / f"{node.name}.log").open("ab") as log:
                 node.process = subprocess.Popen(
-                    self.command_prefix + node.command,
+                    self.command_prefix + node.command_prefix + node.command,
                     stdin=subprocess.DEVNULL,
                     stdout=log,
                     stderr=log,

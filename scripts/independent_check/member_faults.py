@@ -2,17 +2,16 @@
 
 import json
 import random
-import re
 import signal
-import socket
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
-from pathlib import Path
+from functools import partial
 from typing import Any
 
-from cluster import LOOPBACK_ADDRESS, Cluster, Node, copy_directory, empty_directory, send_signal, wait_until
+from cluster import Cluster, Node, copy_directory, empty_directory, send_signal, wait_until
 from faults import SESSION_TIMEOUT_S, get_old_copy, pause_nodes
+from partitions import POOL_NAME
+from relay import Relay
 from signer_pool import SignerPool
 
 PARTITION_DURATION_S = SESSION_TIMEOUT_S + 2
@@ -20,21 +19,30 @@ PARTITION_DURATION_S = SESSION_TIMEOUT_S + 2
 Fault = tuple[str, Callable[[], None]]
 
 
+def restore_old_disk(cluster: Cluster, node: Node) -> None:
+    """A replica that is too new for a copy gets the disk that it started with."""
+    if (copy := get_old_copy(cluster, node) / "data").exists():
+        copy_directory(copy, node.data_dir)
+    else:
+        empty_directory(node.data_dir)
+
+
 class MemberFaults:
-    def __init__(self, cluster: Cluster, pool: SignerPool, generator: random.Random) -> None:
+    def __init__(self, cluster: Cluster, pool: SignerPool, relay: Relay, generator: random.Random) -> None:
         self.cluster = cluster
         self.pool = pool
+        self.relay = relay
         self.generator = generator
 
     def generate_replica_faults(self, kill_command: Callable[[], None]) -> Iterator[Fault]:
         """Yields a kill, a pause, a partition and an old disk in a random order, then the other faults, and so on."""
-        ledgers = self.cluster.ledgers
+        ledgers, restore_disk = self.cluster.ledgers, partial(restore_old_disk, self.cluster)
         while True:
             yield from self._shuffle_faults(
                 ("kill the leader", lambda: self.restart_replicas([self.find_leader()])),
                 ("pause the leader", lambda: self.pause_processes([self.find_leader()])),
                 ("cut the leader off", self.isolate_leader),
-                ("old disk on the leader", lambda: self.restart_replicas([self.find_leader()], self.restore_old_disk)),
+                ("old disk on the leader", lambda: self.restart_replicas([self.find_leader()], restore_disk)),
             )
             yield from self._shuffle_faults(
                 ("kill the command", kill_command),
@@ -50,21 +58,15 @@ class MemberFaults:
         return self._shuffle_faults(
             ("kill instances", lambda: self.restart_instances(self._choose_instances())),
             ("pause instances", lambda: self.pause_processes(self._choose_instances())),
-            ("cut the pool off", self.isolate_pool),
+            ("cut instances off", self.isolate_pool),
             ("old disk under the pool", self.revert_pool_disk),
         )
 
     def find_leader(self) -> Node:
         """Returns the first replica during an election."""
-        names = [row["name"] for row in self._list_rows() if (row["status"] or {}).get("role") == "leader"]
+        rows = self._get_status()["replicas"]
+        names = [row["name"] for row in rows if (row["status"] or {}).get("role") == "leader"]
         return next((node for node in self.cluster.ledgers if node.name in names), self.cluster.ledgers[0])
-
-    def restore_old_disk(self, node: Node) -> None:
-        """A replica that is too new for a copy gets the disk that it started with."""
-        if (copy := get_old_copy(self.cluster, node) / "data").exists():
-            copy_directory(copy, node.data_dir)
-        else:
-            empty_directory(node.data_dir)
 
     def restart_replicas(self, nodes: list[Node], change_disk: Callable[[Node], None] = lambda _: None) -> None:
         self.cluster.kill_nodes(nodes)
@@ -80,20 +82,22 @@ class MemberFaults:
 
     def isolate_leader(self) -> None:
         """The signers and the operator still reach it."""
-        leader, rows = self.find_leader(), self._list_rows()
-        with ExitStack() as stack:
-            for node in self.cluster.ledgers:
-                names = {row["name"] for row in rows} - {leader.name} if node is leader else {leader.name}
-                stack.enter_context(cut_links(Path(node.command[-1]), rows, names))
-            time.sleep(PARTITION_DURATION_S)
+        name = self.find_leader().name
+        self.relay.cut_links(lambda *pair: name in pair and all(it.startswith("ledger") for it in pair))
+        time.sleep(PARTITION_DURATION_S)
+        statuses = [row["status"] for row in self._get_status()["replicas"] if row["name"] == name and row["status"]]
+        has_peers = any(len(status["missing_replicas"]) < 2 for status in statuses)
+        self.cluster.history.expect_equal(f"contact of the isolated {name} with its peers", has_peers, False)
+        self.relay.heal_links()
 
     def isolate_pool(self) -> None:
-        rows = self._list_rows()
-        with cut_links(self.pool.config_path, rows, {row["name"] for row in rows}):
-            time.sleep(PARTITION_DURATION_S)
-            status = json.loads(self.cluster.run_operator_command(None, "--json", "cluster", "status").stdout)
-            connected_count = sum(row["is_connected"] for row in status["signers"])
-            self.cluster.history.expect_equal("signers beside a partition", connected_count, len(self.cluster.signers))
+        self.relay.cut_links(lambda *pair: POOL_NAME in pair)
+        time.sleep(PARTITION_DURATION_S)
+        connected_count = sum(row["is_connected"] for row in self._get_status()["signers"])
+        direct_instances = [node for node in self.pool.list_running() if not node.command_prefix]
+        expected_count = len(self.cluster.signers) + len(direct_instances)
+        self.cluster.history.expect_equal("signers beside a partition", connected_count, expected_count)
+        self.relay.heal_links()
 
     def restart_instances(self, nodes: list[Node]) -> None:
         self.cluster.kill_nodes(nodes)
@@ -114,28 +118,5 @@ class MemberFaults:
     def _shuffle_faults(self, *faults: Fault) -> list[Fault]:
         return self.generator.sample(faults, len(faults))
 
-    def _list_rows(self) -> Any:
-        return json.loads(self.cluster.run_operator_command(None, "--json", "cluster", "status").stdout)["replicas"]
-
-
-@contextmanager
-def cut_links(config_path: Path, rows: Any, names: set[str]) -> Iterator[None]:
-    """Makes the processes of `config_path` dial silent ports for the replicas `names`, of the status's `rows`.
-
-    A node reloads `ledgers` within a second, and prefers it to the addresses in the log.
-    """
-    with ExitStack() as stack:
-        addresses = {int(row["name"].removeprefix("ledger-")): row["address"] for row in rows}
-        for slot in addresses:
-            if f"ledger-{slot}" in names:
-                listener = stack.enter_context(socket.create_server((LOOPBACK_ADDRESS, 0)))
-                addresses[slot] = f"{LOOPBACK_ADDRESS}:{listener.getsockname()[1]}"
-        ledgers = json.dumps([addresses.get(slot, "removed") for slot in range(max(addresses) + 1)])
-        original = config_path.read_text()
-        edited, count = re.subn(r"(?m)^ledgers = \[[^]]*\]", f"ledgers = {ledgers}", original)
-        assert count == 1, f"{config_path} has {count} `ledgers` settings, expected 1"
-        config_path.write_text(edited)
-        yield
-        # `cluster apply` rewrites the replicas' files when it ends.
-        if config_path.read_text() == edited:
-            config_path.write_text(original)
+    def _get_status(self) -> Any:
+        return json.loads(self.cluster.run_operator_command(None, "--json", "cluster", "status").stdout)

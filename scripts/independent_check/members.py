@@ -16,7 +16,8 @@ from client import UNKNOWN_OUTCOME, Client
 from cluster import LOOPBACK_ADDRESS, Cluster, Node, copy_directory, send_signal, wait_until
 from faults import expect_liveness, get_old_copy, pause_nodes, record_step, run_step
 from history import Finding, Request
-from member_faults import Fault, MemberFaults
+from member_faults import Fault, MemberFaults, restore_old_disk
+from partitions import POOL_NAME, NamedRelay
 from restores import Restores
 from signer_pool import SignerPool
 from upgrade import list_cluster_versions, wait_for_next_version
@@ -28,6 +29,7 @@ SIX_REPLICAS: Layout = {"west": [0, 3], "central": [1, 4], "europe": [2, 5]}
 OTHER_REGION: Layout = {"west": [0, 3], "central": [1, 4], "asia": [6, 7]}
 THREE_REPLICAS: Layout = {"west": [3], "central": [1], "asia": [7]}
 FIRST_LEDGER_COUNT = 3
+SLOT_COUNT = 8
 SIGNER_COUNT = 3
 INSTANCE_COUNT = 27
 SHORT_INSTANCE_COUNT = 3
@@ -47,11 +49,22 @@ def run_member_changes(cluster: Cluster, seed: int, binary: Path, has_faults: bo
     Without faults, no attempt may fail. If `is_short`, nothing depends on the machine's speed: a request may be retried.
     """
     cluster.stores = cluster.start_stores(FIRST_LEDGER_COUNT)
+    cluster.has_named_ledgers = has_faults
     cluster.create_configs(FIRST_LEDGER_COUNT, SIGNER_COUNT, tolerances_s=(10, 10) if is_short else (4, 2))
+    ledgers = cluster.ledgers + [
+        cluster.describe_node("ledger", slot, None) for slot in range(FIRST_LEDGER_COUNT, SLOT_COUNT)
+    ]
+    pool, faults = SignerPool(cluster, SHORT_INSTANCE_COUNT if is_short else INSTANCE_COUNT), None
+    if has_faults:
+        network = NamedRelay(cluster, {node.name: get_port(cluster, slot) for slot, node in enumerate(ledgers)}, seed)
+        # The relay's one core cannot carry all instances.
+        for node in ledgers + cluster.signers + pool.instances[::4]:
+            network.redirect_node(node, POOL_NAME if node in pool.instances else node.name)
+        faults = MemberFaults(cluster, pool, network.relay, random.Random(seed))
     cluster.start_nodes(cluster.nodes)
     cluster.bootstrap_ledger()
     workload = Workload(cluster, seed)
-    changes = MemberChanges(cluster, workload, random.Random(seed), has_faults, is_short)
+    changes = MemberChanges(workload, random.Random(seed), ledgers, pool, faults, is_short)
     workload.client.create_key(STEADY_KEY, params="h10w4/h10w4", max_rate=1000)
     workload.start_traffic()
     for _ in range(1 if is_short else STEADY_THREAD_COUNT):
@@ -80,20 +93,31 @@ def run_member_changes(cluster: Cluster, seed: int, binary: Path, has_faults: bo
     workload.settle_requests()
 
 
+def get_port(cluster: Cluster, slot: int) -> int:
+    return cluster.base_port + slot + (SIGNER_COUNT if slot >= FIRST_LEDGER_COUNT else 0)
+
+
 class MemberChanges(Restores):
     def __init__(
-        self, cluster: Cluster, workload: Workload, generator: random.Random, has_faults: bool, is_short: bool
+        self,
+        workload: Workload,
+        generator: random.Random,
+        nodes: list[Node],
+        pool: SignerPool,
+        faults: MemberFaults | None,
+        is_short: bool,
     ) -> None:
+        """`nodes` has the replica of each slot that the changes use."""
+        cluster = workload.cluster
         super().__init__(cluster, workload, generator, False)
-        self.nodes = dict(enumerate(cluster.ledgers))
+        self.nodes = nodes
         self.stores = dict(enumerate(cluster.stores))
-        self.pool = SignerPool(cluster, SHORT_INSTANCE_COUNT if is_short else INSTANCE_COUNT)
-        self.faults = MemberFaults(cluster, self.pool, generator)
-        self.has_faults = has_faults
+        self.pool = pool
+        self.faults = faults
         self.is_short = is_short
         self.command: subprocess.Popen[str] | None = None
         self.failed_requests: list[Request] = []
-        cluster.resources.callback(lambda: send_signal(self.nodes.values(), signal.SIGKILL))
+        cluster.resources.callback(lambda: send_signal(self.nodes, signal.SIGKILL))
 
     def sign_steadily(self, client: Client, generator: random.Random) -> None:
         """Sends requests that no limit refuses through the load balancer. A fifth repeats an earlier one."""
@@ -120,9 +144,10 @@ class MemberChanges(Restores):
     def upgrade_nodes(self, binary: Path) -> None:
         cluster = self.cluster
         previous_versions, cluster.binary = list_cluster_versions(cluster), binary
+        for node in self.nodes:
+            node.command[0] = str(binary)
         for node in cluster.ledgers:
             cluster.kill_nodes([node], signal.SIGTERM)
-            node.command[0] = str(binary)
             cluster.start_nodes([node])
             cluster.wait_until_ready()
         for node in cluster.signers:
@@ -152,32 +177,33 @@ class MemberChanges(Restores):
         self.scale_pool(self.pool.stop_signers, self.pool.instances[::-1])
 
     def scale_pool(self, change_signers: Callable[[list[Node]], None], nodes: list[Node]) -> None:
-        """Changes `nodes` in groups, with a fault of the pool and one of the replicas between two groups."""
-        faults = self.faults.list_pool_faults() if self.has_faults else []
-        replica_faults = self.faults.generate_replica_faults(lambda: None)
-        for index in range(len(faults) + 1):
+        """Changes `nodes` in groups, with a fault of the replicas during each and one of the pool after it."""
+        faults = []
+        if self.faults:
+            faults = list(
+                zip(self.faults.list_pool_faults(), self.faults.generate_replica_faults(lambda: None), strict=False)
+            )
+        *groups, last_group = (nodes[index :: len(faults) + 1] for index in range(len(faults) + 1))
+        for group, (pool_fault, replica_fault) in zip(groups, faults, strict=True):
             with ThreadPoolExecutor(1) as executor:
-                replica_fault = executor.submit(self.run_fault, next(replica_faults)) if index < len(faults) else None
-                change_signers(nodes[index :: len(faults) + 1])
-            if replica_fault:
-                replica_fault.result()
-                self.cluster.wait_until_ready()
-                self.run_fault(faults[index])
+                running_fault = executor.submit(self.run_fault, replica_fault)
+                change_signers(group)
+                running_fault.result()
+            self.cluster.wait_until_ready()
+            self.run_fault(pool_fault)
             self.pool.wait_for_rows()
+        change_signers(last_group)
+        self.pool.wait_for_rows()
 
     def run_fault(self, fault: Fault) -> None:
         with record_step(self.history, f"    {fault[0]}"):
             fault[1]()
 
-    def get_port(self, slot: int) -> int:
-        return self.cluster.base_port + slot + (SIGNER_COUNT if slot >= FIRST_LEDGER_COUNT else 0)
-
     def write_spec(self, layout: Layout) -> None:
         """Each replica has a store of its own. The signers stay in the first region."""
         cluster, path = self.cluster, self.cluster.directory / "spec.toml"
         slots = [slot for region_slots in layout.values() for slot in region_slots]
-        for slot in sorted(set(slots) - set(self.nodes)):
-            self.nodes[slot] = cluster.describe_node("ledger", slot, None)
+        for slot in sorted(set(slots) - set(self.stores)):
             (self.stores[slot],) = cluster.start_stores(1)
         cluster.stores = [self.stores[slot] for slot in slots]
         text = path.read_text()
@@ -185,15 +211,17 @@ class MemberChanges(Restores):
         urls = json.dumps([store.url for store in cluster.stores])
         text = re.sub("reservation_stores = .*", f"reservation_stores = {urls}", text.split("[[regions]]")[0])
         for index, (name, region_slots) in enumerate(layout.items()):
-            addresses = json.dumps([f"{LOOPBACK_ADDRESS}:{self.get_port(slot)}" for slot in region_slots])
-            text += f'[[regions]]\nname = "{name}"\nledgers = {addresses}\n{"" if index else signers}\n'
+            addresses = ", ".join(
+                cluster.format_ledger(LOOPBACK_ADDRESS, get_port(cluster, slot)) for slot in region_slots
+            )
+            text += f'[[regions]]\nname = "{name}"\nledgers = [{addresses}]\n{"" if index else signers}\n'
         path.write_text(text)
 
     def apply_layout(self, layout: Layout) -> None:
         """Afterwards it stops the removed replicas, and restarts the others with their new files."""
         cluster = self.cluster
         self.write_spec(layout)
-        if self.has_faults:
+        if self.faults:
             faults = self.faults.generate_replica_faults(lambda: self.command.kill() if self.command else None)
             if not any(self.run_apply(faults) for _ in range(MAX_RUN_COUNT)):
                 raise TimeoutError(f"`cluster apply` failed {MAX_RUN_COUNT} times")
@@ -257,7 +285,7 @@ class MemberChanges(Restores):
         cluster, first_nodes = self.cluster, [self.nodes[slot] for slot in range(FIRST_LEDGER_COUNT)]
         cluster.kill_nodes([node for node in first_nodes if node in cluster.ledgers])
         for node in first_nodes:
-            self.faults.restore_old_disk(node)
+            restore_old_disk(cluster, node)
             node.command[-1] = str(get_old_copy(cluster, node) / "files" / "config.toml")
         cluster.start_nodes(first_nodes)
         time.sleep(5)

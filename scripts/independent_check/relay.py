@@ -35,10 +35,10 @@ class Direction(Structure):
     )
 
 
-def bind_port() -> tuple[socket.socket, socket.socket]:
+def bind_port(address: tuple[str, int]) -> tuple[socket.socket, socket.socket]:
     """Returns a TCP listener and a UDP socket with the same port."""
     while True:
-        listener, endpoint = socket.create_server(("127.0.0.1", 0)), create_udp_socket()
+        listener, endpoint = socket.create_server(address), create_udp_socket()
         with suppress(OSError):
             endpoint.bind(listener.getsockname())
             return listener, endpoint
@@ -54,11 +54,19 @@ def create_udp_socket() -> socket.socket:
 class Relay:
     """One port per node and replica, in a child process, so that the clients' threads do not delay it."""
 
-    def __init__(self, replica_ports: dict[str, int], signer_names: list[str], seed: int) -> None:
+    def __init__(
+        self, replica_ports: dict[str, int], signer_names: list[str], seed: int, hosts: dict[str, str] | None = None
+    ) -> None:
+        """With `hosts`, each node reaches the replicas at their own ports of its host, and needs no redirection."""
         self._replica_ports = replica_ports
         self._generator = random.Random(seed)
         names = [*replica_ports, *signer_names]
-        self._sockets = {(a, b): bind_port() for a in names for b in replica_ports if a != b}
+        self._sockets = {
+            (a, b): bind_port((hosts[a], port) if hosts else ("127.0.0.1", 0))
+            for a in names
+            for b, port in replica_ports.items()
+            if a != b
+        }
         self._directions = {pair: multiprocessing.RawValue(Direction) for pair in itertools.permutations(names, 2)}
         self._cuts_changed = threading.Condition()
         self._process = multiprocessing.get_context("fork").Process(target=self._serve_links, daemon=True)
