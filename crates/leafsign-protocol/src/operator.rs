@@ -1,8 +1,11 @@
 //! Messages between an operator's command and a replica. They work while the ledger is sealed.
 
+mod key_encryption;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::key_encryption::KeyEncryptionStatus;
 use crate::admin::TokenRole;
 use crate::audit::AuditHead;
 pub use crate::certificates::{CertificateId, OPERATOR_NAME, OperatorId, RevokedCertificates};
@@ -110,6 +113,8 @@ pub enum OperatorRequest {
     /// Answered with `Done` once the log holds the change, which the leaders then carry out. From cluster
     /// version 5 on.
     ChangeReplicas(crate::ReplicaChange),
+    /// Makes the node read its key-encryption keys again; answered with `Done` by the node itself.
+    ReloadKeyEncryptionKey,
 }
 
 /// The requests that a certificate may send.
@@ -436,6 +441,9 @@ pub struct ReplicaStatus {
     /// One for each of `stores`: its fastest read of the record, once it has made several.
     #[serde(default)]
     pub store_min_latencies_us: Appended<Vec<Option<u64>>>,
+    /// `None` from wire version 5.
+    #[serde(default)]
+    pub key_encryption: Appended<Option<KeyEncryptionStatus>>,
 }
 
 /// A replica's copy of a peer's archive.

@@ -9,13 +9,13 @@ use super::checkpoint::decode_checkpoint;
 use super::keys::{decode_state, list_keys};
 use super::prefix::PrefixHasher;
 use super::{Backup, Generation, Piece, Result, VERSION_1_ARCHIVE, VERSION_1_CHECKPOINT, refuse};
+use crate::KeyEncryptionKey;
 use crate::disk::{Metadata, is_restored_file, write_checkpoint, write_metadata};
 use crate::state::{AuditScan, BlobKind, Context};
 use crate::storage::{
     Archive, BlockLayout, FileSystem, Record, StorageError, StorageOptions, get_whole_records_len,
     parse_records_at,
 };
-use crate::{KeyEncryptionKey, ReplicaError};
 
 /// Exists while a restore writes to a data directory.
 pub(super) const RESTORE_MARKER: &str = "unfinished-restore";
@@ -153,10 +153,8 @@ impl Backup {
         key_encryption_key: Option<&KeyEncryptionKey>,
     ) -> Result<Verification> {
         let state = decode_state(&self.read_checkpoint(generation)?.state)?;
-        let (fingerprint, keys) = (state.header.key_fingerprint, list_keys(&state));
-        if key_encryption_key.is_some_and(|key| Some(key.get_fingerprint()) != fingerprint) {
-            return Err(ReplicaError::WrongKeyEncryptionKey);
-        }
+        key_encryption_key.map_or(Ok(()), |key| key.check_header(&state.header))?;
+        let keys = list_keys(&state);
         let offsets = keys.iter().flat_map(|key| &key.summary_offsets);
         let mut summaries = BTreeMap::from_iter(offsets.map(|&offset| (offset, Vec::new())));
         let mut verification = Verification {

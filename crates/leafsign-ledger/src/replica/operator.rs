@@ -87,7 +87,7 @@ impl Replica {
             OperatorRequest::GetStatus => {
                 return self.describe_status(StatusRecipient::Operator(caller), actions);
             }
-            OperatorRequest::GetLinks => false,
+            OperatorRequest::GetLinks | OperatorRequest::ReloadKeyEncryptionKey => false,
             OperatorRequest::AcceptArchive => return self.accept_prefix(caller, actions),
             OperatorRequest::GetReceipt
             | OperatorRequest::PlanRestoreWithReceipt

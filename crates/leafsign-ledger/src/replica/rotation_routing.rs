@@ -1,5 +1,7 @@
 //! Routes the events of a rotation of the key-encryption key.
 
+use leafsign_protocol::operator::KeyEncryptionStatus;
+
 use super::maintenance::RotationEnd;
 use super::messages::Request;
 use super::requests::Proposer;
@@ -40,6 +42,20 @@ impl Replica {
             && self.log_erasure.start_erasure(end, next_index)
         {
             actions.push(Action::Run(Task::Log(LogTask::Erase { next_index })));
+        }
+    }
+
+    pub(super) fn describe_key_encryption(&self) -> KeyEncryptionStatus {
+        let (newest, rotation) =
+            (self.config.key_encryption_key.get_newest_id(), self.summary.header.key_rotation);
+        KeyEncryptionStatus {
+            key_count: newest.number,
+            fingerprint: newest.fingerprint,
+            wrapping_key_number: rotation
+                .map_or(Some(1), |it| it.finished_index.map(|_| it.target.number)),
+            is_disk_erased: rotation.is_none()
+                || self.find_rotation_end().is_some_and(|end| self.log_erasure.is_erased(end)),
+            has_quarantined_files: self.log_erasure.has_quarantined_files(),
         }
     }
 

@@ -96,6 +96,7 @@ impl Replica {
             generation: Appended(self.describe_generation()),
             regions: Appended(self.raft.get_regions().list_names()),
             store_min_latencies_us: Appended(self.stores.list_min_latencies_us()),
+            key_encryption: Appended(Some(self.describe_key_encryption())),
             membership: Appended(Some(self.describe_membership())),
             archive_verification: Appended(self.describe_prefix_verification()),
         }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use futures_util::FutureExt;
 use leafsign_ledger::storage::OsFileSystem;
 use leafsign_ledger::{Driver, ReplicaError};
 use leafsign_process::config::follow_ledger_addresses;
@@ -15,7 +16,7 @@ use leafsign_protocol::signer::Readiness;
 use leafsign_transport::{Credentials, Role};
 
 use crate::GlobalOptions;
-use crate::node::{LedgerConfig, SystemHost, prepare_node, render_metrics};
+use crate::node::{LedgerConfig, LoadedKeys, SystemHost, prepare_node, render_metrics};
 
 /// A replica that cannot hand over and stop within this time exits anyway, which is as safe as a crash.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -58,10 +59,16 @@ async fn run_replica(config: &LedgerConfig, config_path: &Path) -> anyhow::Resul
     let credentials =
         Credentials::load_for_node(&config.tls, Role::Replica(config.slot), &config.data_dir)
             .with_context(name_file)?;
-    let replica_config = config.create_replica_config().with_context(name_file)?;
+    let is_first_start = !config.data_dir.join("checkpoint").exists();
+    let keys = LoadedKeys::load(config.get_key_source(config_path)?, is_first_start).await;
+    let keys = Arc::new(keys.with_context(name_file)?);
+    let replica_config = config.create_replica_config(keys.get_key()).with_context(name_file)?;
     let name_data_dir = || format!("data_dir {}", config.data_dir.display());
     let file_system = OsFileSystem::open(&config.data_dir).with_context(name_data_dir)?;
-    let host = SystemHost::start(config, &credentials).context("field `listen`");
+    let reloaded_keys = keys.clone();
+    let reload_keys = move || reload_keys(reloaded_keys.clone()).boxed();
+    let host =
+        SystemHost::start(config, &credentials, Box::new(reload_keys)).context("field `listen`");
     let host = Arc::new(host.with_context(name_file)?);
     let replica = match Driver::start(replica_config, host.clone(), Arc::new(file_system)) {
         Err(error @ ReplicaError::InvalidConfig(_)) => Err(error).with_context(name_file),
@@ -111,15 +118,26 @@ async fn run_replica(config: &LedgerConfig, config_path: &Path) -> anyhow::Resul
     tracing::error!(%error, "replica failed");
     if error.is_corruption() {
         tracing::warn!("restarting to replace the damaged data");
-        return Err(restart_process()).context(error).with_context(name_data_dir);
+        return Err(restart_process(&keys)).context(error).with_context(name_data_dir);
     }
     Err(error).with_context(name_data_dir)
 }
 
+async fn reload_keys(keys: Arc<LoadedKeys>) -> Result<(), String> {
+    let result = keys.reload_keys().await.map_err(|error| format!("{error:#}"));
+    let key_count = keys.get_key().get_newest_id().number;
+    match &result {
+        Ok(()) => tracing::info!(key_count, "read the key-encryption keys again"),
+        Err(error) => tracing::warn!(error, key_count, "keeping the loaded key-encryption keys"),
+    }
+    result
+}
+
 /// Replaces this process with a new one under the same ID, which ends every job that still has the
 /// old files open. Returns only on failure.
-fn restart_process() -> std::io::Error {
+fn restart_process(keys: &LoadedKeys) -> std::io::Error {
     // Unlike `current_exe`, the first argument still names a file after an upgrade has replaced it.
     let mut args = std::env::args_os();
-    Command::new(args.next().unwrap_or_default()).args(args).exec()
+    let mut command = Command::new(args.next().unwrap_or_default());
+    keys.pass_to_command(command.args(args)).err().unwrap_or_else(|| command.exec())
 }

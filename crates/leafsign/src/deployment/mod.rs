@@ -8,6 +8,7 @@
 //! ```
 
 mod heads;
+mod key_files;
 mod registry;
 mod slots;
 mod spec;
@@ -26,11 +27,12 @@ use serde::Serialize;
 use toml::{Table, Value};
 
 pub use self::heads::HeadPlacement;
+use self::key_files::{KeyFiles, uses_key_file};
 use self::registry::{AUTHORITY_DIRECTORY, KEY_ENCRYPTION_KEY_FILE, Registry};
 pub use self::slots::{change_slots, keep_slots};
 pub use self::spec::{Node, Spec};
-use crate::files::{PUBLIC_MODE, SECRET_MODE, create_file, replace_file};
-use crate::node::{HEADS_FIELD, HEADS_FILE, LedgerConfig, STORES_FIELD};
+use crate::files::{PUBLIC_MODE, SECRET_MODE, replace_file};
+use crate::node::{HEADS_FIELD, HEADS_FILE, KEY_FILE_FIELD, LedgerConfig, STORES_FIELD};
 use crate::operator::OperatorConfig;
 
 pub const OPERATOR_FILE: &str = "operator.toml";
@@ -74,8 +76,8 @@ pub fn write_deployment(
 ) -> anyhow::Result<Report> {
     let configs: Vec<_> =
         spec.list_nodes().map(|node| create_node_config(spec, node)).collect::<Result<_, _>>()?;
-    let mut registry = open_registry(output_directory)?;
-    check_key_encryption_keys(spec, output_directory, &registry.key_encryption_key)?;
+    let mut registry = open_registry(output_directory, spec.ledgers.iter().any(uses_key_file))?;
+    let key_files = KeyFiles::open(spec, output_directory)?;
     check_ledger_moves(spec, registry.get_ledger_addresses(), changes)?;
     registry.set_ledger_addresses(spec.list_ledger_addresses())?;
     // As in release 0.4.0, the order of the stores decides until `cluster apply` has run.
@@ -108,7 +110,7 @@ pub fn write_deployment(
         replace_file(&output_directory.join(name).join(CA_FILE), &trust_file, PUBLIC_MODE)?;
     }
     for (node, config) in spec.list_nodes().zip(configs) {
-        write_node_files(&registry, output_directory, node, config)?;
+        write_node_files(&key_files, output_directory, node, config)?;
     }
     for (_, name) in OPERATORS {
         let tls = list_tls_files(Path::new(name));
@@ -133,8 +135,8 @@ pub fn write_new_nodes(
 ) -> anyhow::Result<Vec<String>> {
     let configs: Vec<_> =
         spec.list_nodes().map(|node| create_node_config(spec, node)).collect::<Result<_, _>>()?;
-    let mut registry = open_registry(output_directory)?;
-    check_key_encryption_keys(spec, output_directory, &registry.key_encryption_key)?;
+    let mut registry = open_registry(output_directory, spec.ledgers.iter().any(uses_key_file))?;
+    let key_files = KeyFiles::open(spec, output_directory)?;
     ensure!(
         !registry.merge_output(output_directory)?,
         "the authority directory is a restored copy, so every earlier certificate is revoked. First run \
@@ -162,7 +164,7 @@ pub fn write_new_nodes(
             issued_names.push(name.clone());
         }
         replace_file(&directory.join(CA_FILE), &registry.format_trust_file()?, PUBLIC_MODE)?;
-        write_node_files(&registry, output_directory, node, config)?;
+        write_node_files(&key_files, output_directory, node, config)?;
     }
     Ok(issued_names)
 }
@@ -194,10 +196,10 @@ pub fn has_authority(directory: &Path) -> bool {
 
 /// Returns the certificate of the CA in `output_directory`, which is created if there is none.
 pub fn read_authority_certificate(output_directory: &Path) -> anyhow::Result<String> {
-    Ok(open_registry(output_directory)?.ca_certificate)
+    Ok(open_registry(output_directory, true)?.ca_certificate)
 }
 
-fn open_registry(output_directory: &Path) -> anyhow::Result<Registry> {
+fn open_registry(output_directory: &Path, has_key_file: bool) -> anyhow::Result<Registry> {
     if !has_authority(output_directory) {
         ensure!(
             [OPERATOR_FILE, "ledger-0"].iter().all(|name| !output_directory.join(name).exists()),
@@ -205,7 +207,7 @@ fn open_registry(output_directory: &Path) -> anyhow::Result<Registry> {
              use an empty --output-directory for a new cluster",
             output_directory.display()
         );
-        Registry::create(output_directory)
+        Registry::create(output_directory, has_key_file)
             .with_context(|| format!("cannot write to {}", output_directory.display()))?;
     }
     Registry::open(output_directory)
@@ -249,15 +251,12 @@ fn write_certificate(directory: &Path, pem: &CertifiedPem) -> anyhow::Result<()>
 }
 
 fn write_node_files(
-    registry: &Registry,
+    key_files: &KeyFiles,
     output_directory: &Path,
     node: &Node,
     config: Table,
 ) -> anyhow::Result<()> {
-    let key_path = output_directory.join(&node.name).join(KEY_ENCRYPTION_KEY_FILE);
-    if node.find_slot().is_some() && !key_path.exists() {
-        create_file(&key_path, &registry.key_encryption_key, SECRET_MODE)?;
-    }
+    key_files.write_file(output_directory, node)?;
     write_node_config(&get_config_path(output_directory, node), config)
 }
 
@@ -278,7 +277,9 @@ fn create_node_config(spec: &Spec, node: &Node) -> anyhow::Result<Table> {
     let mut table = Table::new();
     if let Role::Replica(slot) = node.role {
         table.insert("slot".into(), slot.0.into());
-        table.insert("key_encryption_key_file".into(), KEY_ENCRYPTION_KEY_FILE.into());
+        if uses_key_file(node) {
+            table.insert(KEY_FILE_FIELD.into(), KEY_ENCRYPTION_KEY_FILE.into());
+        }
         let urls: Vec<_> = spec.reservation_stores.iter().map(ToString::to_string).collect();
         let mut head_stores = spec.head_stores.iter().enumerate();
         if head_stores.any(|(slot, index)| slot % urls.len() != *index) {
@@ -302,24 +303,6 @@ fn create_node_config(spec: &Spec, node: &Node) -> anyhow::Result<Table> {
     .map_err(flatten_error)
     .with_context(|| format!("{}: the settings of {}", spec.path.display(), node.name))?;
     Ok(table)
-}
-
-/// A replica that gets another key than the authority's fails only at its next start.
-fn check_key_encryption_keys(
-    spec: &Spec,
-    output_directory: &Path,
-    expected: &str,
-) -> anyhow::Result<()> {
-    for node in &spec.ledgers {
-        let path = output_directory.join(&node.name).join(KEY_ENCRYPTION_KEY_FILE);
-        anyhow::ensure!(
-            !path.exists() || read_text(&path)?.trim().eq_ignore_ascii_case(expected.trim()),
-            "{} differs from the key-encryption key in authority/, so they belong to different \
-             clusters; put this cluster's authority/ into an empty directory, and run the command there",
-            path.display()
-        );
-    }
-    Ok(())
 }
 
 fn write_client_files(spec: &Spec, output_directory: &Path) -> anyhow::Result<()> {

@@ -35,8 +35,6 @@ const ISSUED_COUNT_PREFIX: &str = "# issued certificates: ";
 /// An open `authority` directory; other processes cannot open it meanwhile.
 pub struct Registry {
     pub ca_certificate: String,
-    /// In hexadecimal.
-    pub key_encryption_key: Zeroizing<String>,
     directory: PathBuf,
     authority: Authority,
     record: Record,
@@ -84,14 +82,18 @@ impl Record {
 }
 
 impl Registry {
-    /// Creates the `authority` directory of `output_directory` in one atomic rename.
-    pub fn create(output_directory: &Path) -> anyhow::Result<()> {
+    /// Creates the `authority` directory of `output_directory` in one atomic rename. A cluster whose key-encryption
+    /// key is in a KMS gets no file with one.
+    pub fn create(output_directory: &Path, has_key_file: bool) -> anyhow::Result<()> {
         std::fs::DirBuilder::new().recursive(true).mode(0o700).create(output_directory)?;
         let staging = tempfile::Builder::new()
             .permissions(std::os::unix::fs::PermissionsExt::from_mode(0o700))
             .tempdir_in(output_directory)?;
         let pem = Authority::generate_pem()?;
-        let key_encryption_key = Zeroizing::new(hex::encode(&generate_secret()[..]) + "\n");
+        if has_key_file {
+            let key = Zeroizing::new(hex::encode(&generate_secret()[..]) + "\n");
+            create_file(&staging.path().join(KEY_ENCRYPTION_KEY_FILE), &key, SECRET_MODE)?;
+        }
         let record = Record {
             version: RECORD_VERSION,
             generation: 0,
@@ -101,7 +103,6 @@ impl Registry {
         for (name, contents) in [
             (CERTIFICATE_FILE, &pem.certificate),
             (KEY_FILE, &pem.key),
-            (KEY_ENCRYPTION_KEY_FILE, &key_encryption_key),
             (RECORD_FILE, &toml::to_string(&record)?),
         ] {
             create_file(&staging.path().join(name), contents, SECRET_MODE)?;
@@ -130,7 +131,6 @@ impl Registry {
         Ok(Self {
             authority,
             ca_certificate: pem.certificate,
-            key_encryption_key: read_text(&directory.join(KEY_ENCRYPTION_KEY_FILE))?.into(),
             record: Record { version: RECORD_VERSION, ..record },
             directory,
             _lock: lock,

@@ -1,19 +1,15 @@
 //! A replica's configuration file.
 
 use std::net::SocketAddr;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
 use leafsign_ledger::{KeyEncryptionKey, ReplicaConfig, Timing};
-use leafsign_process::config::{
-    ConfigError, check_ledger_addresses, load_toml, read_text, resolve_path,
-};
+use leafsign_process::config::{ConfigError, check_ledger_addresses, load_toml, resolve_path};
 use leafsign_protocol::{Slot, SlotSet};
 use leafsign_transport::TlsFiles;
 use serde::Deserialize;
-use zeroize::Zeroizing;
 
+use super::key_source::{KEY_COMMAND_FIELD, KEY_FILE_FIELD, KeySource};
 use super::stores::{
     HEADS_FIELD, STORES_FIELD, check_head_stores, check_stores_outside, parse_store_urls,
 };
@@ -35,7 +31,9 @@ pub struct LedgerConfig {
     pub listen: SocketAddr,
     pub metrics_listen: Option<SocketAddr>,
     pub data_dir: PathBuf,
-    pub key_encryption_key_file: PathBuf,
+    key_encryption_key_file: Option<PathBuf>,
+    /// A program and its arguments. It prints what that file would hold.
+    key_encryption_key_command: Option<Vec<String>>,
     /// `host:port` of every replica, by slot. The log adds and removes replicas in a running cluster.
     pub ledgers: Vec<String>,
     /// 1 to 7 URLs; see [`leafsign_store::StoreUrl`].
@@ -78,7 +76,7 @@ impl LedgerConfig {
             return Err(ConfigError::for_field(path, "regions", problem));
         }
         resolve_path(path, &mut config.data_dir);
-        resolve_path(path, &mut config.key_encryption_key_file);
+        config.get_key_source(path)?;
         config.tls.resolve_paths(path);
         let stores = parse_store_urls(&config.reservation_stores)
             .and_then(|stores| check_stores_outside(&stores, &config.data_dir).map(|()| stores))
@@ -93,10 +91,25 @@ impl LedgerConfig {
         Ok(config)
     }
 
-    /// Reads the key-encryption key, and returns the replica's settings.
-    pub fn create_replica_config(&self) -> anyhow::Result<ReplicaConfig> {
-        let key = read_key_encryption_key(&self.key_encryption_key_file)
-            .context("field `key_encryption_key_file`")?;
+    /// `path` is that of the configuration file.
+    pub fn get_key_source(&self, path: &Path) -> Result<KeySource, ConfigError> {
+        let problem = match (&self.key_encryption_key_file, &self.key_encryption_key_command) {
+            (Some(file), None) => {
+                let mut file = file.clone();
+                resolve_path(path, &mut file);
+                return Ok(KeySource::File(file));
+            }
+            (None, Some(arguments)) if !arguments.is_empty() => {
+                let working_directory = crate::files::get_parent_directory(path).into();
+                return Ok(KeySource::Command { arguments: arguments.clone(), working_directory });
+            }
+            (None, Some(_)) => "it is empty; list a program and its arguments".into(),
+            _ => format!("set exactly one of this field and `{KEY_FILE_FIELD}`"),
+        };
+        Err(ConfigError::for_field(path, KEY_COMMAND_FIELD, problem))
+    }
+
+    pub fn create_replica_config(&self, key: KeyEncryptionKey) -> anyhow::Result<ReplicaConfig> {
         let mut config = ReplicaConfig::new(self.slot, 0, key);
         config.slots = SlotSet::from_addresses(&self.ledgers);
         config.timing = self.timing;
@@ -113,19 +126,4 @@ impl LedgerConfig {
         config.storage.thread_count = std::thread::available_parallelism()?.get();
         Ok(config)
     }
-}
-
-pub fn read_key_encryption_key(path: &Path) -> anyhow::Result<KeyEncryptionKey> {
-    let text = Zeroizing::new(read_text(path)?);
-    let mut key_bytes = Zeroizing::new([0; 32]);
-    ensure!(
-        hex::decode_to_slice(text.trim(), &mut *key_bytes).is_ok(),
-        "{} must hold 64 hexadecimal digits; copy it again from the output of `leafsign cluster init`",
-        path.display()
-    );
-    let mode = path.metadata().map_or(0, |metadata| metadata.permissions().mode() & 0o777);
-    if mode & 0o007 != 0 {
-        tracing::warn!(?path, "the key-encryption key has mode {mode:o}; run `chmod 600` on it");
-    }
-    Ok(KeyEncryptionKey::new(&key_bytes))
 }

@@ -5,16 +5,20 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use leafsign_ledger::{Driver, Host};
 use leafsign_process::SystemClock;
 use leafsign_protocol::operator::{
-    OperatorCertificate, OperatorFrame, OperatorReply, OperatorReplyFrame, OperatorRequest,
-    OperatorRights, RevokedCertificates,
+    OperatorCertificate, OperatorError, OperatorFrame, OperatorReply, OperatorReplyFrame,
+    OperatorRequest, OperatorRights, RevokedCertificates,
 };
 use leafsign_protocol::{Address, Priority, ReplicaSet, Slot, decode, encode};
 use leafsign_transport::{CertificateInfo, Credentials, Link, ReplicaLinks, Server};
 
 use super::LedgerConfig;
+
+/// Reads the key-encryption keys again, or returns why it cannot.
+pub type KeyReloader = Box<dyn Fn() -> BoxFuture<'static, Result<(), String>> + Send + Sync>;
 
 /// Frames to a replica use this node's own links to it, and frames from it arrive at the server.
 pub struct SystemHost {
@@ -23,11 +27,16 @@ pub struct SystemHost {
     /// The links to the other replicas.
     pub links: ReplicaLinks,
     recipients: Arc<OnceLock<(Driver, Weak<SystemHost>)>>,
+    reload_keys: KeyReloader,
 }
 
 impl SystemHost {
     /// Opens the port and dials the peers. Frames are dropped until [`Self::attach_replica`].
-    pub fn start(config: &LedgerConfig, credentials: &Arc<Credentials>) -> std::io::Result<Self> {
+    pub fn start(
+        config: &LedgerConfig,
+        credentials: &Arc<Credentials>,
+        reload_keys: KeyReloader,
+    ) -> std::io::Result<Self> {
         let recipients = Arc::new(OnceLock::<(Driver, Weak<Self>)>::new());
         let receiver = recipients.clone();
         let on_frame = move |from, peer: &CertificateInfo, frame: Bytes| {
@@ -42,7 +51,7 @@ impl SystemHost {
                     _ => host.upgrade().and_then(|host| host.server.get_wire_version(from)),
                 },
             };
-            if !host.upgrade().is_some_and(|host| host.answer_links_request(from, &frame)) {
+            if !host.upgrade().is_some_and(|host| host.answer_node_request(from, peer, &frame)) {
                 replica.handle_frame(from, get_certificate, &frame);
             }
         };
@@ -62,6 +71,7 @@ impl SystemHost {
             credentials: credentials.clone(),
             links: ReplicaLinks::new(&config.ledgers, Some(config.slot), connect),
             recipients,
+            reload_keys,
         })
     }
 
@@ -82,18 +92,36 @@ impl SystemHost {
         self.server.get_connection_count()
     }
 
-    /// Answers `frame` if it is an operator's `GetLinks`, and returns whether it was.
-    fn answer_links_request(&self, from: Address, frame: &[u8]) -> bool {
+    /// Answers `frame` if it is an operator's request to this node itself, and returns whether it was.
+    fn answer_node_request(
+        self: Arc<Self>,
+        from: Address,
+        peer: &CertificateInfo,
+        frame: &[u8],
+    ) -> bool {
         let Address::Operator(_) = from else { return false };
-        let Ok(OperatorFrame { sequence, request: OperatorRequest::GetLinks }) = decode(frame)
-        else {
-            return false;
+        let Ok(OperatorFrame { sequence, request }) = decode(frame) else { return false };
+        let send_reply = move |host: &Self, result| {
+            host.server.send(from, encode(&OperatorReplyFrame { sequence, result }), Priority::Log)
         };
-        let replica_links =
-            self.links.list_links().into_iter().filter_map(|link| link.get_link_status());
-        let links = replica_links.chain(self.server.list_signer_links()).collect();
-        let reply = OperatorReplyFrame { sequence, result: Ok(OperatorReply::Links(links)) };
-        self.server.send(from, encode(&reply), Priority::Log);
+        match request {
+            OperatorRequest::GetLinks => {
+                let replica_links =
+                    self.links.list_links().into_iter().filter_map(|link| link.get_link_status());
+                let links = replica_links.chain(self.server.list_signer_links()).collect();
+                send_reply(&self, Ok(OperatorReply::Links(links)));
+            }
+            // The replica refuses the request of any other certificate.
+            OperatorRequest::ReloadKeyEncryptionKey
+                if peer.role.find_operator_rights() == Some(OperatorRights::All) =>
+            {
+                tokio::spawn(async move {
+                    let result = (self.reload_keys)().await.map_err(OperatorError::Refused);
+                    send_reply(&self, result.map(|()| OperatorReply::Done));
+                });
+            }
+            _ => return false,
+        }
         true
     }
 }

@@ -2,6 +2,7 @@
 
 mod config;
 mod host;
+mod key_source;
 mod metrics;
 mod stores;
 
@@ -13,8 +14,11 @@ use anyhow::Context;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-pub use self::config::{HEADS_FILE, LedgerConfig, read_key_encryption_key};
+pub use self::config::{HEADS_FILE, LedgerConfig};
 pub use self::host::SystemHost;
+pub use self::key_source::{
+    KEY_COMMAND_FIELD, KEY_FILE_FIELD, KeyList, KeySource, LoadedKeys, read_key_file,
+};
 pub use self::metrics::render_metrics;
 pub use self::stores::{
     HEADS_FIELD, STORES_FIELD, check_head_stores, check_stores_outside, parse_store_urls,

@@ -26,6 +26,7 @@ mod examples;
 mod faults;
 mod generations;
 mod ignored_input;
+mod key_encryption;
 mod key_import;
 mod key_limits;
 mod links;

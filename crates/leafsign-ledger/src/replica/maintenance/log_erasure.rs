@@ -23,7 +23,6 @@ pub struct LogErasure {
     next_request_at: Duration,
 }
 
-#[allow(dead_code)]
 impl LogErasure {
     /// Returns whether the caller must request a checkpoint, which [`Self::start_erasure`] needs.
     pub fn request_checkpoint(&mut self, now: Duration, rotation_end: RotationEnd) -> bool {

@@ -7,6 +7,7 @@ mod backup;
 mod backup_location;
 mod bootstrap;
 mod init;
+mod key_rotation;
 mod links;
 mod lost_records;
 pub mod receipt;
@@ -50,6 +51,8 @@ enum Command {
     Restore(restore::Args),
     /// Revoke a lost machine's certificates, and write the files for its successor
     Replace(init::ReplaceArgs),
+    /// Wrap every seed with the key that was appended to the key-encryption secret, while the ledger serves
+    RotateKeyEncryptionKey(key_rotation::Args),
     /// Save the receipt of the latest restore, which shows its generation
     Receipt(receipt::Args),
     /// Write the ledger's record and heads to the reservation stores that are empty
@@ -78,6 +81,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
             Command::AcceptArchive(args) => accept_archive::run(args, options).await,
             Command::Restore(args) => restore::run(args, options).await,
             Command::Replace(args) => init::run_replace(args, options).await,
+            Command::RotateKeyEncryptionKey(args) => key_rotation::run(args, options).await,
             Command::Receipt(args) => receipt::run(args, options).await,
             Command::RefillStores(args) => stores::run_refill(args, options).await,
             Command::MoveStores(args) => stores::run_move(args, options).await,

@@ -8,7 +8,7 @@ use leafsign_ledger::backup::Verification;
 use super::backup::describe_accepted_loss;
 use super::backup_location::{SourceOptions, suggest_generation};
 use crate::GlobalOptions;
-use crate::node::read_key_encryption_key;
+use crate::node::KeySource;
 use crate::output::{format_table_with_header, print_result};
 use crate::time::format_time;
 
@@ -19,11 +19,20 @@ pub struct Args {
     /// authority/key-encryption.key; with it, every key must unwrap to its public key
     #[arg(long, value_name = "FILE", visible_alias = "key-encryption-key")]
     key_encryption_key_file: Option<PathBuf>,
+    /// A shell command that prints what that file holds
+    #[arg(long, value_name = "COMMAND", conflicts_with = "key_encryption_key_file")]
+    key_encryption_key_command: Option<String>,
 }
 
 /// Blocks.
 pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
-    let key = args.key_encryption_key_file.as_deref().map(read_key_encryption_key).transpose()?;
+    let command = args.key_encryption_key_command.map(|script| KeySource::Command {
+        arguments: vec!["sh".into(), "-c".into(), script],
+        working_directory: ".".into(),
+    });
+    let source = args.key_encryption_key_file.map(KeySource::File).or(command);
+    let keys = source.map(|source| tokio::runtime::Handle::current().block_on(source.read_keys()));
+    let key = keys.transpose()?.map(|keys| keys.create_key());
     let (location, backup, generation) = args.source.open_backup()?;
     let number = generation.number;
     let Verification {

@@ -71,7 +71,8 @@ async fn run_replica(config_path: &Path) {
     let credentials =
         Credentials::load_for_node(&config.tls, Role::Replica(config.slot), &config.data_dir)
             .unwrap();
-    let host = Arc::new(host::SystemHost::start(&config, &credentials).unwrap());
+    let reload_keys: host::KeyReloader = Box::new(|| Box::pin(async { Ok(()) }));
+    let host = Arc::new(host::SystemHost::start(&config, &credentials, reload_keys).unwrap());
     let replica =
         Driver::start(next, host.clone(), Arc::new(OsFileSystem::open(&config.data_dir).unwrap()))
             .unwrap();

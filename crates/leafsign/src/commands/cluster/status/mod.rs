@@ -291,6 +291,7 @@ pub(super) mod tests {
             unretired_stores: Default::default(),
             generation: Default::default(),
             membership: Default::default(),
+            key_encryption: Default::default(),
             regions: Default::default(),
             store_min_latencies_us: Default::default(),
         };

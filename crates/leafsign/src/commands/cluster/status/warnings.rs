@@ -36,6 +36,7 @@ pub fn list_warnings(
     warnings.extend(super::archive::describe_unanchored_archive(statuses));
     warnings.extend(super::sectors::list_warnings(statuses));
     warnings.extend(crate::commands::cluster::lost_records::describe_placeholders(statuses));
+    warnings.extend(crate::commands::cluster::key_rotation::list_warnings(statuses));
     for status in statuses {
         let slot = status.id.slot;
         if let Some(offset) = status.damaged_archive_offset {
