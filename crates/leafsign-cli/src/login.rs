@@ -4,6 +4,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
 use leafsign_client::{Client, ClientConfig};
+use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::http::NewToken;
 use leafsign_protocol::login::DEFAULT_AUDIENCE;
 use leafsign_resolver::hedge_request;
@@ -20,6 +21,14 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// So that a clock that is ahead of the cluster's causes no login per call.
 const MIN_LOGIN_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Selects among the login rules that an ID token matches.
+#[derive(Default)]
+pub struct LoginChoice {
+    /// By default, that of `LEAFSIGN_TEAM`.
+    pub team: Option<String>,
+    pub role: Option<TokenRole>,
+}
 
 /// Supplies a client with a valid token for as long as a job runs.
 pub struct ClientSource {
@@ -47,7 +56,7 @@ impl ClientSource {
         {
             return Ok(client.clone());
         }
-        let (client, token) = log_in(self.config.clone()).await?;
+        let (client, token) = log_in(self.config.clone(), LoginChoice::default()).await?;
         let login_time = token.expires_at_ms.map(|time_ms| {
             let expiry = UNIX_EPOCH + Duration::from_millis(time_ms);
             let lifetime = expiry.duration_since(SystemTime::now()).unwrap_or_default();
@@ -58,12 +67,23 @@ impl ClientSource {
 }
 
 /// Returns a client with a new token of the job's team, and that token. Ignores `config.token`.
-pub async fn log_in(config: ClientConfig) -> anyhow::Result<(Client, NewToken)> {
+pub async fn log_in(
+    config: ClientConfig,
+    choice: LoginChoice,
+) -> anyhow::Result<(Client, NewToken)> {
     let audience = config.oidc_audience.as_deref().unwrap_or(DEFAULT_AUDIENCE);
     let id_token = get_id_token(audience, Duration::from_millis(config.timeout_ms)).await?;
-    let client = Client::new(ClientConfig { token: id_token, ..config })?;
+    exchange_id_token(&Client::new(ClientConfig { token: id_token, ..config })?, choice).await
+}
+
+/// Like [`log_in`], for a `client` whose token is the ID token.
+pub async fn exchange_id_token(
+    client: &Client,
+    choice: LoginChoice,
+) -> anyhow::Result<(Client, NewToken)> {
+    let team = choice.team.or_else(|| get_variable(TEAM_VARIABLE));
     let token =
-        client.log_in(get_variable(TEAM_VARIABLE).as_deref()).await.context("cannot log in")?;
+        client.log_in_with_role(team.as_deref(), choice.role).await.context("cannot log in")?;
     Ok((client.with_token(&token.token)?, token))
 }
 
@@ -75,7 +95,8 @@ async fn get_id_token(audience: &str, timeout: Duration) -> anyhow::Result<Strin
         .zip(get_variable("ACTIONS_ID_TOKEN_REQUEST_TOKEN"));
     let (url, request_token) = variables.context(
         "no token: set `token` in the client file, or LEAFSIGN_TOKEN. To log in with OIDC, a job of GitHub \
-         Actions needs the permission `id-token: write`, and any other needs LEAFSIGN_ID_TOKEN",
+         Actions needs the permission `id-token: write`, and any other needs LEAFSIGN_ID_TOKEN. A person \
+         runs `leafsign login --device`",
     )?;
     fetch_github_token(&url, &request_token, audience, timeout)
         .await
@@ -94,16 +115,9 @@ async fn fetch_github_token(
         value: String,
     }
     let url = &Url::parse_with_params(url, [("audience", audience)])?;
-    let certificates = load_system_certificates().unwrap_or_default();
-    let provider = rustls::crypto::aws_lc_rs::default_provider();
-    let tls_config = create_config_builder(certificates, Verification::Full, provider);
-    let (tls_config, host) =
-        (&tls_config.with_no_client_auth(), url.host_str().unwrap_or_default());
+    let (tls_config, host) = (&create_tls_config(), url.host_str().unwrap_or_default());
     let send_request = |address| async move {
-        let mut builder = reqwest::Client::builder()
-            .tls_backend_preconfigured(tls_config.clone())
-            .timeout(REQUEST_TIMEOUT)
-            .user_agent("leafsign");
+        let mut builder = create_client_builder(tls_config.clone());
         if let Some(address) = address {
             builder = builder.resolve(host, address);
         }
@@ -130,10 +144,22 @@ async fn fetch_github_token(
     }
 }
 
+/// Trusts the system's certificates.
+pub(crate) fn create_tls_config() -> rustls::ClientConfig {
+    let certificates = load_system_certificates().unwrap_or_default();
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    create_config_builder(certificates, Verification::Full, provider).with_no_client_auth()
+}
+
+pub(crate) fn create_client_builder(tls_config: rustls::ClientConfig) -> reqwest::ClientBuilder {
+    let builder = reqwest::Client::builder().tls_backend_preconfigured(tls_config);
+    builder.timeout(REQUEST_TIMEOUT).user_agent("leafsign")
+}
+
 fn get_retry_after(response: &Response) -> Option<Duration> {
     Some(Duration::from_secs(response.headers().get(RETRY_AFTER)?.to_str().ok()?.parse().ok()?))
 }
 
-fn get_variable(name: &str) -> Option<String> {
+pub(crate) fn get_variable(name: &str) -> Option<String> {
     std::env::var(name).ok().filter(|value| !value.is_empty())
 }

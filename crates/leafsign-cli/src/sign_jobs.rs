@@ -16,7 +16,8 @@ use leafsign_client::{
 };
 use leafsign_lms::{HssPublicKey, HssSignature};
 use leafsign_pkix::CmsSigner;
-use leafsign_protocol::{Attributes, ErrorCode, KeyLeafIndex};
+use leafsign_protocol::{Attributes, ErrorCode, KeyLeafIndex, MessageDigest};
+use sha2::{Digest, Sha256};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
@@ -49,6 +50,7 @@ pub struct FileJob {
     pub annotations: Attributes,
 }
 
+#[derive(Clone)]
 pub struct SignOptions {
     pub key: String,
     /// Only for a single file.
@@ -73,7 +75,15 @@ pub struct FileError {
     pub code: Option<ErrorCode>,
     /// Whether the call timed out without any reply from a signer.
     is_unanswered: bool,
+    /// Of the message, if it needs an approval.
+    pub unapproved_digest: Option<MessageDigest>,
+    pub approval_id: Option<String>,
 }
+
+/// The context of an `approval_pending` refusal.
+#[derive(Debug, thiserror::Error)]
+#[error("the message with the SHA-256 {} is not approved", hex::encode(.0.0))]
+struct UnapprovedMessage(MessageDigest);
 
 pub type FileResult = Result<SignedFile, FileError>;
 /// A signature, with the message that it signs.
@@ -87,6 +97,8 @@ impl From<anyhow::Error> for FileError {
             text: format!("{error:#}"),
             code: crate::connection::find_error_code(&error),
             is_unanswered,
+            unapproved_digest: error.downcast_ref().map(|UnapprovedMessage(digest)| *digest),
+            approval_id: None,
         }
     }
 }
@@ -296,10 +308,8 @@ impl FileSigner<'_> {
             && !settings.is_prehash_implied
         {
             let digest = spawn_blocking(move || prehash.compute_stream_digest(&input)).await??;
-            return Ok((
-                client.sign(key, request_id.as_deref(), digest.clone()).await?,
-                digest.into(),
-            ));
+            let result = client.sign(key, request_id.as_deref(), digest.clone()).await;
+            return attach_message(result, digest.into());
         }
         let file = Arc::new(open_message_file(&input)?);
         settings.check_input_len(input.display(), file.get_len())?;
@@ -308,7 +318,7 @@ impl FileSigner<'_> {
             if let Some(prehash) = settings.prehash {
                 message = spawn_blocking(move || prehash.compute_digest(&message)).await??.into();
             }
-            Ok((client.sign(key, request_id.as_deref(), message.clone()).await?, message))
+            attach_message(client.sign(key, request_id.as_deref(), message.clone()).await, message)
         };
         self.show_read_progress(&file, sign).await
     }
@@ -332,11 +342,10 @@ impl FileSigner<'_> {
         let mut signatures =
             reply.unwrap_or_else(|error| vec![Err(error); requests.len()]).into_iter();
         let results = messages.into_iter().map(|message| {
-            message.and_then(|message| {
-                Ok((signatures.next().expect("one per request")?, message.into()))
-            })
+            let message = message?.into();
+            attach_message(signatures.next().expect("one per request"), message)
         });
-        results.map(|result| result.map_err(|error| self.record_error(error.into()))).collect()
+        results.map(|result| result.map_err(|error| self.record_error(error))).collect()
     }
 
     /// Advances the progress bar as `work` reads `file`.
@@ -367,6 +376,22 @@ impl FileSigner<'_> {
             self.outage.get_or_init(|| error.clone());
         }
         error
+    }
+}
+
+/// Pairs a signature with its message, and an `approval_pending` refusal with the message's digest.
+fn attach_message(
+    result: Result<Signature, Error>,
+    message: Message,
+) -> anyhow::Result<(Signature, Message)> {
+    match result {
+        Err(error) if error.get_code() == Some(ErrorCode::ApprovalPending) => {
+            let mut hasher = Sha256::new();
+            message.read_chunks(|chunk| hasher.update(chunk))?;
+            let digest = MessageDigest(hasher.finalize().into());
+            Err(anyhow::Error::from(error).context(UnapprovedMessage(digest)))
+        }
+        result => Ok((result?, message)),
     }
 }
 

@@ -7,7 +7,7 @@ use futures_util::{StreamExt, TryStreamExt};
 use leafsign_client::Client;
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::audit::CredentialId;
-use leafsign_protocol::{ADMIN_TEAM, TOKEN_PREFIX, TokenHash};
+use leafsign_protocol::{ADMIN_TEAM, ErrorCode, TOKEN_PREFIX, TokenHash};
 
 use crate::input::read_small_file;
 
@@ -34,7 +34,13 @@ pub fn resolve_token_id(argument: &str) -> anyhow::Result<String> {
 
 /// Returns the team that has the unrevoked token `id`.
 pub async fn find_token_team(client: &Client, id: &str) -> anyhow::Result<String> {
-    let teams = client.list_teams().await?.into_iter().map(|team| team.name);
+    let teams = match client.list_teams().await {
+        // A team's token can revoke only tokens of that team.
+        Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => {
+            return Ok(client.get_own_token().await?.team);
+        }
+        result => result?.into_iter().map(|team| team.name),
+    };
     let searches = futures_util::stream::iter([ADMIN_TEAM.to_owned()].into_iter().chain(teams));
     let mut results = searches
         .map(async |team| {
@@ -48,21 +54,30 @@ pub async fn find_token_team(client: &Client, id: &str) -> anyhow::Result<String
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-pub enum AdminRole {
+pub enum RoleName {
     /// Reads and changes everything, and signs with every key
     Admin,
     /// Reads and changes everything, but cannot sign
     Manager,
     /// Reads everything, and changes nothing
     Auditor,
+    /// A person who approves signatures and changes, and cannot sign
+    Approver,
+    /// Signs with its team's keys
+    Signer,
+    /// Signs with its team's keys, and manages its team's tokens
+    Maintainer,
 }
 
-impl From<AdminRole> for TokenRole {
-    fn from(role: AdminRole) -> Self {
+impl From<RoleName> for TokenRole {
+    fn from(role: RoleName) -> Self {
         match role {
-            AdminRole::Admin => Self::Admin,
-            AdminRole::Manager => Self::Manager,
-            AdminRole::Auditor => Self::Auditor,
+            RoleName::Admin => Self::Admin,
+            RoleName::Manager => Self::Manager,
+            RoleName::Auditor => Self::Auditor,
+            RoleName::Approver => Self::Approver,
+            RoleName::Signer => Self::Signer,
+            RoleName::Maintainer => Self::Maintainer,
         }
     }
 }

@@ -1,5 +1,8 @@
 //! Keys, teams and tokens.
 
+mod approvals;
+mod own_token;
+
 use std::time::Duration;
 
 use http::Method;
@@ -7,7 +10,9 @@ use leafsign_protocol::admin::{
     KeyPage, KeyStatus, KeyUpdate, PublicKeyInfo, TeamSpec, TeamStatus, TeamUpdate, TokenRole,
     TokenStatus,
 };
-use leafsign_protocol::http::{CreateKeyBody, CreateTokenBody, NewToken, TeamList, TokenList};
+use leafsign_protocol::http::{
+    CreateKeyBody, CreateTokenBody, NewToken, RetireKeyBody, TeamList, TokenList,
+};
 use leafsign_protocol::key_import::ImportKeyBody;
 use leafsign_protocol::limits::MAX_PAGE_ITEM_COUNT;
 use leafsign_protocol::operation::KEY_CREATION_HEDGE_TIME;
@@ -75,6 +80,32 @@ impl Client {
             .await
     }
 
+    /// Freezes `key`, and retires it for good after `after_seconds`, by default 30 days.
+    pub async fn retire_key(
+        &self,
+        key: &str,
+        after_seconds: Option<u64>,
+    ) -> Result<KeyStatus, Error> {
+        let (path, body) = (format_path("key", key, "/retire")?, RetireKeyBody { after_seconds });
+        self.send_change(create_json_request(Method::POST, path, &body)).await
+    }
+
+    /// The key stays frozen.
+    pub async fn cancel_retirement(&self, key: &str) -> Result<KeyStatus, Error> {
+        self.send_change(Request::new(Method::POST, format_path("key", key, "/cancel-retirement")?))
+            .await
+    }
+
+    /// Deletes `team` with its tokens, grants and login rules. Its name stays taken.
+    pub async fn delete_team(&self, team: &str) -> Result<(), Error> {
+        let request = Request::new(Method::DELETE, format_path("team", team, "")?);
+        self.send_identified(request, ADMIN_TIME, decode_no_content).await?.result?;
+        match self.get_team(team).await {
+            Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok(()),
+            result => check_deletion(result.map(|_| true)?, "team"),
+        }
+    }
+
     pub async fn create_team(&self, spec: &TeamSpec) -> Result<TeamStatus, Error> {
         self.send_change(create_json_request(Method::POST, "/v1/teams".into(), spec)).await
     }
@@ -120,19 +151,30 @@ impl Client {
         self.create_token_with_role(team, None, expires_in_seconds).await
     }
 
-    /// Creates a token. Its secret is drawn here, so that every attempt names the same token.
     pub async fn create_token_with_role(
         &self,
         team: &str,
         role: Option<TokenRole>,
         expires_in_seconds: Option<u64>,
     ) -> Result<NewToken, Error> {
+        self.create_labeled_token(team, role, expires_in_seconds, None).await
+    }
+
+    /// Creates a token. Its secret is drawn here, so that every attempt names the same token.
+    pub async fn create_labeled_token(
+        &self,
+        team: &str,
+        role: Option<TokenRole>,
+        expires_in_seconds: Option<u64>,
+        label: Option<String>,
+    ) -> Result<NewToken, Error> {
         let path = format_path("team", team, "/tokens")?;
         let purpose = (self.token_hash, "token", team, role, expires_in_seconds);
         let secret = derive_secret(&rand::random(), &purpose);
         let token = format_token(&secret);
         let id = TokenHash::from_token(&token).to_token_id();
-        let body = CreateTokenBody { expires_in_seconds, secret: Some(hex::encode(secret)), role };
+        let body =
+            CreateTokenBody { expires_in_seconds, secret: Some(hex::encode(secret)), role, label };
         let request = create_json_request(Method::POST, path, &body);
         let exchange = self.send_identified(request, ADMIN_TIME, decode_json).await?;
         exchange.result.map_err(|mut error| {
@@ -179,12 +221,26 @@ impl Client {
     async fn fetch_pages<P: serde::de::DeserializeOwned, T>(
         &self,
         path: &str,
+        after: Option<String>,
+        split_page: fn(P) -> (Vec<T>, Option<String>),
+    ) -> Result<Vec<T>, Error> {
+        self.fetch_filtered_pages(path, ("", None), after, split_page).await
+    }
+
+    /// `filter` is a further query parameter, if it has a value.
+    async fn fetch_filtered_pages<P: serde::de::DeserializeOwned, T>(
+        &self,
+        path: &str,
+        filter: (&str, Option<&str>),
         mut after: Option<String>,
         split_page: fn(P) -> (Vec<T>, Option<String>),
     ) -> Result<Vec<T>, Error> {
         let (mut items, limit) = (Vec::new(), Some(MAX_PAGE_ITEM_COUNT.to_string()));
         loop {
-            let path = append_query(path, &[("after", &after), ("limit", &limit)]);
+            let path = append_query(
+                path,
+                &[("after", after.as_deref()), ("limit", limit.as_deref()), filter],
+            );
             let (page_items, next) = split_page(self.get_json(path, ADMIN_TIME).await?);
             items.extend(page_items);
             after = next;

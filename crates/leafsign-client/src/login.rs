@@ -1,9 +1,11 @@
 //! OIDC login and its rules.
 
 use http::Method;
+use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::derive_secret;
 use leafsign_protocol::http::{LoginBody, LoginRuleList, NewToken};
 use leafsign_protocol::login::LoginRule;
+use leafsign_protocol::people::{IdentityProvider, IdentityProviderList};
 
 use crate::admin::ADMIN_TIME;
 use crate::connection::Request;
@@ -15,10 +17,26 @@ impl Client {
     /// Exchanges this client's token, which must be an OIDC ID token, for a token of a team. Pass
     /// that to [`with_token`](Self::with_token). `team` is needed only if rules of several teams match.
     pub async fn log_in(&self, team: Option<&str>) -> Result<NewToken, Error> {
+        self.log_in_with_role(team, None).await
+    }
+
+    /// Like [`log_in`](Self::log_in), for a person whose ID token matches rules with several roles.
+    pub async fn log_in_with_role(
+        &self,
+        team: Option<&str>,
+        role: Option<TokenRole>,
+    ) -> Result<NewToken, Error> {
         let purpose = (self.token_hash, "login", team);
         let secret = Some(hex::encode(derive_secret(&rand::random(), &purpose)));
-        let body = LoginBody { team: team.map(String::from), secret };
+        let body = LoginBody { team: team.map(String::from), secret, role };
         self.send_change(create_json_request(Method::POST, "/v1/login".into(), &body)).await
+    }
+
+    /// Returns where people log in. The cluster ignores this client's token.
+    pub async fn list_identity_providers(&self) -> Result<Vec<IdentityProvider>, Error> {
+        let list: IdentityProviderList =
+            self.get_json("/v1/login/providers".into(), ADMIN_TIME).await?;
+        Ok(list.providers)
     }
 
     pub async fn create_login_rule(&self, rule: &LoginRule) -> Result<LoginRule, Error> {

@@ -1,5 +1,6 @@
 //! Key, team and token requests. The status types are also the JSON of the HTTP API.
 
+pub mod approvals;
 pub mod key_import;
 mod layouts;
 
@@ -9,10 +10,17 @@ use leafsign_lms::KeyParams;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use self::approvals::{ApprovalId, ApprovalSpec, ApprovalState, ApprovalStatus};
 use self::key_import::KeyImport;
 use crate::audit::{AuditPage, AuditQuery};
-use crate::login::{Login, LoginRule};
+use crate::login::{ClaimPatterns, Login, LoginRule};
+use crate::people::IdentityProvider;
+pub use crate::people::TokenRole;
 use crate::{Appended, DeviceProfile, Refusal, TokenHash};
+
+/// The waiting period of a retirement that names none.
+pub const DEFAULT_RETIREMENT_SECONDS: u64 = 30 * 86_400;
+pub const MAX_RETIREMENT_SECONDS: u64 = 3650 * 86_400;
 
 /// Every request other than signing. Reads go through the log too, so they are linearizable.
 ///
@@ -87,6 +95,43 @@ pub enum AdminRequest {
     },
     /// Needs no token: the ledger trusts the signer's verification. Answered with `Token`.
     LogIn(Login),
+    /// `CreateToken` with a label. Since cluster version 5, like all requests below.
+    CreateLabeledToken {
+        team: String,
+        token_hash: TokenHash,
+        expires_in_seconds: Option<u64>,
+        role: Option<TokenRole>,
+        label: String,
+    },
+    /// Answered with `Token`, like the next two.
+    GetOwnToken,
+    RotateOwnToken {
+        token_hash: TokenHash,
+    },
+    RevokeOwnToken,
+    /// Needs no token.
+    ListIdentityProviders,
+    /// Answered with `Approval`, like the next three.
+    RequestApproval(ApprovalSpec),
+    GetApproval(ApprovalId),
+    Approve(ApprovalId),
+    Reject(ApprovalId),
+    ListApprovals {
+        state: Option<ApprovalState>,
+        page: PageRequest,
+    },
+    /// Answered with `Key`, like the next one.
+    RetireKey {
+        name: String,
+        after_seconds: u64,
+    },
+    CancelRetirement {
+        name: String,
+    },
+    /// Answered with empty `Teams`.
+    DeleteTeam {
+        name: String,
+    },
 }
 
 impl AdminRequest {
@@ -101,8 +146,48 @@ impl AdminRequest {
             }
             Self::CreateKey(spec) if spec.has_added_fields() => 5,
             Self::UpdateKey { update, .. } if update.has_added_fields() => 5,
+            Self::UpdateTeam { update, .. } if update.has_added_fields() => 5,
+            Self::CreateLoginRule(rule) if rule.has_added_fields() => 5,
+            Self::LogIn(login) if login.has_added_fields() => 5,
+            Self::CreateToken { role: Some(role), .. } if role.needs_version_5() => 5,
+            Self::CreateLabeledToken { .. }
+            | Self::GetOwnToken
+            | Self::RotateOwnToken { .. }
+            | Self::RevokeOwnToken
+            | Self::ListIdentityProviders
+            | Self::RequestApproval(_)
+            | Self::GetApproval(_)
+            | Self::Approve(_)
+            | Self::Reject(_)
+            | Self::ListApprovals { .. }
+            | Self::RetireKey { .. }
+            | Self::CancelRetirement { .. }
+            | Self::DeleteTeam { .. } => 5,
             _ => 0,
         }
+    }
+
+    /// Returns the token that the caller's token creates by this request.
+    pub fn find_created_token(&self) -> Option<TokenHash> {
+        match self {
+            Self::CreateToken { token_hash, .. }
+            | Self::CreateLabeledToken { token_hash, .. }
+            | Self::RotateOwnToken { token_hash } => Some(*token_hash),
+            _ => None,
+        }
+    }
+
+    /// Returns whether a token without the role admin or manager may make this change.
+    pub fn is_self_service(&self) -> bool {
+        self.find_created_token().is_some()
+            || matches!(
+                self,
+                Self::RevokeToken { .. }
+                    | Self::RevokeOwnToken
+                    | Self::RequestApproval(_)
+                    | Self::Approve(_)
+                    | Self::Reject(_)
+            )
     }
 
     /// Returns whether the leader decides it. A key's creation first passes a barrier, like a read.
@@ -117,7 +202,16 @@ impl AdminRequest {
             | Self::UpdateTeam { .. }
             | Self::SetTeamSuspended { .. }
             | Self::CreateToken { .. }
-            | Self::RevokeToken { .. } => true,
+            | Self::RevokeToken { .. }
+            | Self::CreateLabeledToken { .. }
+            | Self::RotateOwnToken { .. }
+            | Self::RevokeOwnToken
+            | Self::RequestApproval(_)
+            | Self::Approve(_)
+            | Self::Reject(_)
+            | Self::RetireKey { .. }
+            | Self::CancelRetirement { .. }
+            | Self::DeleteTeam { .. } => true,
             Self::CreateKey(_)
             | Self::GetKey { .. }
             | Self::ListKeys { .. }
@@ -126,6 +220,10 @@ impl AdminRequest {
             | Self::ListLoginRules
             | Self::CheckIssuer { .. }
             | Self::ListTokens { .. }
+            | Self::GetOwnToken
+            | Self::ListIdentityProviders
+            | Self::GetApproval(_)
+            | Self::ListApprovals { .. }
             | Self::SearchAudit(_) => false,
         }
     }
@@ -144,6 +242,9 @@ pub enum AdminReply {
     LoginRules(Vec<LoginRule>),
     /// Only a signer's core creates it, while the ledger is sealed.
     PublicKey(PublicKeyInfo),
+    IdentityProviders(Vec<IdentityProvider>),
+    Approval(Box<ApprovalStatus>),
+    Approvals(Page<ApprovalStatus>),
 }
 
 /// The part of a [`KeyStatus`] that never changes, and so needs no commit.
@@ -158,6 +259,21 @@ impl AdminReply {
     /// Removes what a signer of wire version 5 cannot decode. Refuses the status of a single key whose
     /// profile it lacks, since a client would then sign in the wrong format.
     pub fn convert_to_wire_version_5(mut self) -> Result<Self, Refusal> {
+        let convert_token = |token: &mut TokenStatus| {
+            token.clear_added_fields();
+            token.role = token.role.convert_to_wire_version_5();
+        };
+        match &mut self {
+            Self::Token(token) => convert_token(token),
+            Self::Tokens(page) => page.items.iter_mut().for_each(convert_token),
+            Self::Team(team) => team.clear_added_fields(),
+            Self::Teams(page) => page.items.iter_mut().for_each(TeamStatus::clear_added_fields),
+            Self::LoginRules(rules) if rules.iter().any(LoginRule::has_added_fields) => {
+                let cause = "this signer's release cannot list the login rules of people; upgrade the signer";
+                return Err(Refusal::InvalidRequest(cause.into()));
+            }
+            _ => {}
+        }
         let (keys, is_single_key) = match &mut self {
             Self::Key(status) => (std::slice::from_mut(&mut **status), true),
             Self::Keys(page) => (&mut page.keys[..], false),
@@ -232,6 +348,12 @@ pub struct KeyUpdate {
     /// Whether `prebuilt_leaves` follows the key's busiest recent day again.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub reset_prebuilt_leaves: bool,
+    /// How many people must approve each signature, up to 16. A lower value needs their approval too.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub required_approvals: Option<u32>,
+    /// The team whose tokens with the role `approver` approve; `admin` by default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub approver_team: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -309,6 +431,19 @@ pub struct KeyStatus {
     /// Leaves spent in the busiest second of the last 35 days.
     #[serde(default)]
     pub peak_leaves_per_second: u64,
+    /// How many people must approve each signature.
+    #[serde(default)]
+    pub required_approvals: u32,
+    /// The team of those people. After a restore it can be null, and then only the approvers that
+    /// the operator issues count.
+    #[serde(default)]
+    pub approver_team: Option<String>,
+    /// The earliest Unix time in milliseconds at which a scheduled retirement becomes final.
+    #[serde(default)]
+    pub retires_at_ms: Option<u64>,
+    /// Whether the key is frozen for good. It still answers retries.
+    #[serde(default)]
+    pub retired: bool,
 }
 
 /// Keys in name order.
@@ -339,7 +474,7 @@ pub struct TeamSpec {
 
 /// Changes to a team; absent fields stay as they are.
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
+#[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct TeamUpdate {
     pub grant_keys: Vec<String>,
     pub revoke_keys: Vec<String>,
@@ -353,9 +488,16 @@ pub struct TeamUpdate {
     pub grant_quotas: BTreeMap<String, u64>,
     /// Names of keys.
     pub remove_grant_quotas: Vec<String>,
+    /// By key name, the claims that a token's login needs to sign with that key. A value that ends
+    /// in `*` is a prefix. They replace the key's earlier ones, so `{}` removes those.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(deserialize_with = "serde_with::rust::maps_duplicate_key_is_error::deserialize")]
+    #[schema(value_type = BTreeMap<String, BTreeMap<String, String>>)]
+    pub grant_claims: BTreeMap<String, ClaimPatterns>,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct TeamStatus {
     pub name: String,
     /// Granted keys; empty for `admin`, which may use every key.
@@ -367,6 +509,10 @@ pub struct TeamStatus {
     /// By key name.
     #[serde(default)]
     pub grant_quotas: BTreeMap<String, GrantQuota>,
+    /// By key name, the claims that a token's login needs to sign with that key.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, BTreeMap<String, String>>)]
+    pub grant_claims: BTreeMap<String, ClaimPatterns>,
 }
 
 /// The leaves of one key that one team may spend.
@@ -377,34 +523,9 @@ pub struct GrantQuota {
     pub spent: u64,
 }
 
-/// What a token may do. Only the team `admin` has the roles other than `signer`.
-#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum TokenRole {
-    /// Signs with its team's keys, and reads those keys and its team's audit records.
-    #[default]
-    Signer,
-    /// Reads and changes everything, and signs with every key.
-    Admin,
-    /// Reads and changes everything, but cannot sign or create a token with the role `admin`.
-    Manager,
-    /// Reads everything.
-    Auditor,
-}
-
-impl TokenRole {
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Signer => "signer",
-            Self::Admin => "admin",
-            Self::Manager => "manager",
-            Self::Auditor => "auditor",
-        }
-    }
-}
-
 /// A token without its secret. Times are Unix milliseconds.
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct TokenStatus {
     pub id: String,
     pub team: String,
@@ -415,4 +536,9 @@ pub struct TokenStatus {
     /// The rule by which an OIDC login created it.
     #[serde(default)]
     pub login_rule: Option<String>,
+    #[serde(default)]
+    pub label: Option<String>,
+    /// The person who has logged in, or who owns the token that has created this one.
+    #[serde(default)]
+    pub owner: Option<String>,
 }

@@ -182,9 +182,13 @@ pub struct CreateTokenBody {
     /// 32 random bytes in hexadecimal, which become the token; by default the signer draws them.
     /// A retry with the same secret gets 409, and creates no second token.
     pub secret: Option<String>,
-    /// For the team `admin`: `admin` (the default), `manager` or `auditor`.
+    /// For the team `admin`: `admin` (the default), `manager` or `auditor`. For another team:
+    /// `signer` (the default) or `maintainer`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub role: Option<TokenRole>,
+    /// What the token is for; at most 128 bytes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub label: Option<String>,
 }
 
 #[derive(Clone, Default, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -195,6 +199,16 @@ pub struct LoginBody {
     /// 32 random bytes in hexadecimal, which become the token; by default the signer draws them.
     /// A retry with the same secret returns the same token.
     pub secret: Option<String>,
+    /// Needed only if a person's ID token matches rules with several roles.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub role: Option<TokenRole>,
+}
+
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RetireKeyBody {
+    /// The waiting period, in which the retirement can be cancelled; 30 days by default.
+    pub after_seconds: Option<u64>,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]

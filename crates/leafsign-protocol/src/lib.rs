@@ -21,6 +21,7 @@ pub mod mutants;
 pub mod operation;
 pub mod operator;
 pub mod packing;
+pub mod people;
 mod profile;
 mod refusal;
 mod replica_change;

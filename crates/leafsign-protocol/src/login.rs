@@ -8,6 +8,7 @@ use url::{Host, Url};
 use utoipa::ToSchema;
 
 use crate::limits::check_name;
+use crate::people::{MAX_DISPLAY_NAME_LEN, PERSON_CLAIM, TokenRole, has_verified_email};
 use crate::{Attributes, Refusal, TokenHash};
 
 /// The audience of a rule, and of a client, that names none.
@@ -16,6 +17,8 @@ pub const DEFAULT_AUDIENCE: &str = "leafsign";
 pub const MAX_RECORDED_CLAIM_BYTES: usize = 1700;
 /// The difference between an issuer's clock and a node's that an ID token's times may have.
 pub const CLOCK_TOLERANCE_SECONDS: u64 = 60;
+/// Follows the name of a claim that is an array. Its value has one line per string of the array.
+pub const ARRAY_SUFFIX: &str = "[]";
 const MAX_RULE_CLAIM_COUNT: usize = 16;
 /// Of an issuer, an audience, a claim's name or a pattern.
 const MAX_TEXT_LEN: usize = 256;
@@ -74,9 +77,12 @@ const DESCRIPTIVE_CLAIMS: [&str; 10] = [
     "workflow_ref",
 ];
 
+/// By claim name, a value or a prefix with a final `*`.
+pub type ClaimPatterns = BTreeMap<String, String>;
+
 /// Whoever has an ID token with this issuer, this audience and these claims may act as `team`.
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct LoginRule {
     pub name: String,
     pub team: String,
@@ -88,17 +94,24 @@ pub struct LoginRule {
     /// The values that must all match. One that ends in `*` is a prefix.
     #[serde(deserialize_with = "serde_with::rust::maps_duplicate_key_is_error::deserialize")]
     pub claims: BTreeMap<String, String>,
+    /// With a role the rule admits people instead of CI jobs. `audience` is then the OAuth client ID,
+    /// and a claim also matches an element of an array, such as `groups`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub role: Option<TokenRole>,
 }
 
 /// An ID token whose signature and lifetime a signer has verified, and the token that it asks for.
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Login {
     pub audiences: Vec<String>,
-    /// Its strings, numbers and booleans, with `iss` and `sub`.
+    /// Its strings, numbers, booleans and [arrays](ARRAY_SUFFIX), with `iss` and `sub`.
     pub claims: Attributes,
     /// Needed only if rules of several teams match.
     pub team: Option<String>,
     pub token_hash: TokenHash,
+    /// Needed only if rules with several roles match.
+    pub role: Option<TokenRole>,
 }
 
 impl Login {
@@ -129,33 +142,12 @@ impl LoginRule {
             let count = self.claims.len();
             return refuse(format!("the rule has {count} claims: use 1 to {MAX_RULE_CLAIM_COUNT}"));
         }
-        let claims = self
-            .claims
-            .iter()
-            .flat_map(|(name, value)| [("a claim's name", name), ("a claim's value", value)]);
-        for (field, text) in
-            [("issuer", &self.issuer), ("audience", &self.audience)].into_iter().chain(claims)
-        {
-            if !(1..=MAX_TEXT_LEN).contains(&text.len())
-                || text.contains(char::is_control)
-                || text.trim() != text
-            {
-                return refuse(format!(
-                    "{field} is invalid: use 1 to {MAX_TEXT_LEN} bytes, without control characters or surrounding spaces"
-                ));
-            }
-        }
+        check_claim_patterns(&self.claims)?;
+        check_text("issuer", &self.issuer)?;
+        check_text("audience", &self.audience)?;
         let url = parse_issuer_url(&self.issuer).map_err(Refusal::InvalidRequest)?;
         if url.query().or(url.fragment()).is_some() {
             return refuse(format!("issuer {:?} has a query or a fragment", self.issuer));
-        }
-        for (name, pattern) in &self.claims {
-            let prefix = pattern.strip_suffix('*').unwrap_or(pattern);
-            if prefix.is_empty() || prefix.contains('*') {
-                return refuse(format!(
-                    "claim {name:?} is {pattern:?}: use a value, or a prefix and a final `*`"
-                ));
-            }
         }
         if !self.names_owner() {
             return refuse(format!(
@@ -168,24 +160,37 @@ impl LoginRule {
     }
 
     /// Returns whether a claim limits the rule to one owner's jobs. Release 0.2.0 stored rules that
-    /// lack one, and these admit no login.
+    /// lack one, and these admit no login. A rule for people admits no job.
     pub fn names_owner(&self) -> bool {
-        self.claims.iter().any(|(name, pattern)| match name.as_str() {
-            "sub" => is_owner_subject(pattern),
-            name => is_owner_claim(name, pattern),
-        })
+        self.role.is_some()
+            || self.claims.iter().any(|(name, pattern)| match name.as_str() {
+                "sub" => is_owner_subject(pattern),
+                name => is_owner_claim(name, pattern),
+            })
     }
 
     pub fn matches(&self, login: &Login) -> bool {
+        let (claims, admits_people) = (&login.claims, self.role.is_some());
         let matches_claim = |(name, pattern): (&String, &String)| {
-            login.claims.get(name).is_some_and(|value| match pattern.strip_suffix('*') {
-                Some(prefix) => value.starts_with(prefix),
-                None => value == pattern,
-            })
+            let is_trusted = !admits_people || name != "email" || has_verified_email(claims);
+            let array =
+                admits_people.then(|| claims.get(&format!("{name}{ARRAY_SUFFIX}"))).flatten();
+            let mut values =
+                claims.get(name).into_iter().chain(array.into_iter().flat_map(str::lines));
+            is_trusted && values.any(|value| matches_pattern(pattern, value))
         };
-        login.claims.get("iss") == Some(&self.issuer)
+        claims.get("iss") == Some(&self.issuer)
             && login.audiences.contains(&self.audience)
             && self.claims.iter().all(matches_claim)
+    }
+
+    /// Returns the role of the rule's tokens.
+    pub fn get_role(&self) -> TokenRole {
+        self.role.unwrap_or(TokenRole::Signer)
+    }
+
+    pub fn admits_approvers(&self) -> bool {
+        self.role == Some(TokenRole::Approver)
     }
 
     /// Returns `iss`, `sub`, the rule's claims, and as many descriptive ones as fit.
@@ -195,20 +200,58 @@ impl LoginRule {
         let required = ["iss", "sub"].into_iter().chain(self.claims.keys().map(String::as_str));
         let mut claims =
             required.fold(Attributes::default(), |claims, name| claims.merge(&select(name)));
-        if claims.count_bytes() > MAX_RECORDED_CLAIM_BYTES {
+        // A binding's record adds the person's name.
+        let name_bytes = self.role.map_or(0, |_| PERSON_CLAIM.len() + MAX_DISPLAY_NAME_LEN + 4);
+        let max_bytes = MAX_RECORDED_CLAIM_BYTES - name_bytes;
+        if claims.count_bytes() > max_bytes {
             return Err(Refusal::InvalidRequest(format!(
-                "iss, sub and the claims of rule {:?} exceed the limit of {MAX_RECORDED_CLAIM_BYTES} bytes",
+                "iss, sub and the claims of rule {:?} exceed the limit of {max_bytes} bytes",
                 self.name
             )));
         }
         for name in DESCRIPTIVE_CLAIMS {
             let extended = claims.merge(&select(name));
-            if extended.count_bytes() <= MAX_RECORDED_CLAIM_BYTES {
+            if extended.count_bytes() <= max_bytes {
                 claims = extended;
             }
         }
         Ok(claims)
     }
+}
+
+/// Checks the claims of a rule or of a grant.
+pub fn check_claim_patterns(claims: &ClaimPatterns) -> Result<(), Refusal> {
+    if claims.len() > MAX_RULE_CLAIM_COUNT {
+        let cause = format!("{} claims exceed the limit of {MAX_RULE_CLAIM_COUNT}", claims.len());
+        return Err(Refusal::InvalidRequest(cause));
+    }
+    for (name, pattern) in claims {
+        check_text("a claim's name", name)?;
+        check_text("a claim's value", pattern)?;
+        let prefix = pattern.strip_suffix('*').unwrap_or(pattern);
+        if prefix.is_empty() || prefix.contains('*') {
+            return Err(Refusal::InvalidRequest(format!(
+                "claim {name:?} is {pattern:?}: use a value, or a prefix and a final `*`"
+            )));
+        }
+    }
+    Ok(())
+}
+
+pub fn matches_pattern(pattern: &str, value: &str) -> bool {
+    pattern.strip_suffix('*').map_or(value == pattern, |prefix| value.starts_with(prefix))
+}
+
+fn check_text(field: &str, text: &str) -> Result<(), Refusal> {
+    if (1..=MAX_TEXT_LEN).contains(&text.len())
+        && !text.contains(char::is_control)
+        && text.trim() == text
+    {
+        return Ok(());
+    }
+    Err(Refusal::InvalidRequest(format!(
+        "{field} is invalid: use 1 to {MAX_TEXT_LEN} bytes, without control characters or surrounding spaces"
+    )))
 }
 
 /// The prefix `acme` would match the owner `acme-other` too, so a prefix must include the `/`.
@@ -256,6 +299,34 @@ mod tests {
             issuer,
             audience: "leafsign".into(),
             claims,
+            role: None,
+        }
+    }
+
+    #[test]
+    fn only_a_rule_for_people_matches_an_array_and_needs_a_verified_email() {
+        let claims = [
+            ("iss", "i"),
+            ("groups[]", "staff\nsecurity"),
+            ("email", "alice@acme"),
+            ("email_verified", "false"),
+        ];
+        let login = Login {
+            audiences: vec!["leafsign".into()],
+            claims: claims.into_iter().collect(),
+            team: None,
+            token_hash: TokenHash::default(),
+            role: None,
+        };
+        for (name, pattern, role, expected) in [
+            ("groups", "security", Some(TokenRole::Approver), true),
+            ("groups", "sec*", Some(TokenRole::Approver), true),
+            ("groups", "sec", Some(TokenRole::Approver), false),
+            ("groups", "security", None, false),
+            ("email", "alice@acme", Some(TokenRole::Approver), false),
+        ] {
+            let rule = LoginRule { role, ..create_rule("i", name, pattern) };
+            assert_eq!(rule.matches(&login), expected, "{name}={pattern} with {role:?}");
         }
     }
 
@@ -304,6 +375,7 @@ mod tests {
             claims: claims.into_iter().collect(),
             team: None,
             token_hash: TokenHash::default(),
+            role: None,
         };
         let recorded = create_rule("i", "sub", "s").select_recorded_claims(&login).unwrap();
         assert!(recorded.iter().eq([("iss", "i"), ("sha", "1"), ("sub", "s")]));

@@ -58,6 +58,15 @@ pub enum Refusal {
         "this key has records from before release 0.4.0, and the ledger's archive is being verified; `leafsign cluster status` has the details"
     )]
     ArchiveUnverified,
+    /// Since cluster version 5, like the refusals below.
+    #[error(
+        "the key requires approvals, and this team has no unused one for this message; request one with `leafsign sign` or POST /v1/approvals, and repeat this request once it is approved"
+    )]
+    ApprovalPending,
+    #[error("this change awaits {0}; repeat it once that is approved")]
+    ChangeApprovalPending(String),
+    #[error("the key is retired; use its successor")]
+    KeyRetired,
 }
 
 /// The `code` of an HTTP error.
@@ -80,6 +89,8 @@ pub enum ErrorCode {
     Unavailable,
     LedgerSealed,
     PublicKeyMismatch,
+    ApprovalPending,
+    KeyRetired,
 }
 
 /// Above the 40 digits of a commit's ID, and below what a refusal quotes of an overlong name.
@@ -117,6 +128,13 @@ impl Refusal {
         self
     }
 
+    /// Replaces a refusal that a signer of wire version 5 cannot decode, and keeps its text.
+    pub fn convert_to_wire_version_5(&mut self) {
+        if let Self::ApprovalPending | Self::ChangeApprovalPending(_) | Self::KeyRetired = self {
+            *self = Self::Forbidden(self.to_string());
+        }
+    }
+
     /// Returns the code that clients see.
     pub fn get_code(&self) -> ErrorCode {
         match self {
@@ -127,6 +145,8 @@ impl Refusal {
             Self::AlreadyExists(_) => ErrorCode::AlreadyExists,
             Self::KeyFrozen => ErrorCode::KeyFrozen,
             Self::KeyExhausted => ErrorCode::KeyExhausted,
+            Self::KeyRetired => ErrorCode::KeyRetired,
+            Self::ApprovalPending | Self::ChangeApprovalPending(_) => ErrorCode::ApprovalPending,
             Self::PublicKeyMismatch => ErrorCode::PublicKeyMismatch,
             Self::RequestIdConflict => ErrorCode::RequestIdConflict,
             Self::KeyRateExceeded { .. } | Self::TeamRateExceeded { .. } => ErrorCode::RateLimited,
@@ -153,6 +173,8 @@ impl ErrorCode {
             Self::AlreadyExists => "already_exists",
             Self::KeyFrozen => "key_frozen",
             Self::KeyExhausted => "key_exhausted",
+            Self::KeyRetired => "key_retired",
+            Self::ApprovalPending => "approval_pending",
             Self::PublicKeyMismatch => "public_key_mismatch",
             Self::MessageTooLarge => "message_too_large",
             Self::RequestIdConflict => "request_id_conflict",
@@ -170,8 +192,8 @@ impl ErrorCode {
             Self::Unauthenticated => 401,
             Self::Forbidden => 403,
             Self::NotFound => 404,
-            Self::AlreadyExists | Self::KeyFrozen => 409,
-            Self::KeyExhausted => 410,
+            Self::AlreadyExists | Self::KeyFrozen | Self::ApprovalPending => 409,
+            Self::KeyExhausted | Self::KeyRetired => 410,
             Self::PublicKeyMismatch => 412,
             Self::MessageTooLarge => 413,
             Self::RequestIdConflict => 422,

@@ -77,6 +77,7 @@ pub fn create_login_rule(name: String, issuer: &str, team: &str) -> LoginRule {
         issuer: issuer.into(),
         audience: DEFAULT_AUDIENCE.into(),
         claims: [("repository".into(), format!("{OWNER}/{team}"))].into(),
+        role: None,
     }
 }
 

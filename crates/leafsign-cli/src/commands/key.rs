@@ -1,4 +1,4 @@
-//! `leafsign key`: create, import, inspect and freeze keys.
+//! `leafsign key`: create, import, inspect, freeze and retire keys.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -22,7 +22,7 @@ use crate::output::{
 };
 use crate::output_file::write_file;
 use crate::profiles::{ProfileName, format_next_steps};
-use crate::time::format_time;
+use crate::time::{format_time, parse_duration_seconds};
 use crate::{GlobalOptions, UsageError};
 
 const SUSPECT_ADVICE: &str =
@@ -45,7 +45,7 @@ pub enum Action {
     Freeze { name: String },
     /// Let a frozen key sign again
     Unfreeze { name: String },
-    /// Set a key's profile, its rate, or how many of its leaves are held back or built in advance
+    /// Set a key's profile, its rate, its required approvals, or how many of its leaves are held back or built in advance
     #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
     Update {
         name: String,
@@ -63,6 +63,22 @@ pub enum Action {
         /// recent day
         #[arg(long, value_name = "N", group = "change", value_parser = parse_prebuilt_leaves)]
         prebuilt_leaves: Option<PrebuiltLeaves>,
+        /// How many people must approve each signature; lowering it needs their approval too
+        #[arg(long, value_name = "N", group = "change")]
+        require_approvals: Option<u32>,
+        /// The team whose people with the role approver approve [default: admin]
+        #[arg(long, value_name = "TEAM", group = "change")]
+        approver_team: Option<String>,
+    },
+    /// Freeze a key now, and for good after a waiting period; it still answers retries
+    Retire {
+        name: String,
+        /// The waiting period [default: 30d]
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration_seconds)]
+        after: Option<u64>,
+        /// Cancel the retirement within its waiting period; the key stays frozen
+        #[arg(long, conflicts_with = "after")]
+        cancel: bool,
     },
     /// Let a key sign with the leaves that it holds back for the rollover update
     Release {
@@ -142,13 +158,23 @@ pub async fn run(
             print_result(options, &client.get_key(&name).await?, format_status)
         }
         Action::Public(args) => write_public_key(client, args, options).await,
-        Action::Update { name, profile, held_leaves, max_rate, prebuilt_leaves } => {
+        Action::Update {
+            name,
+            profile,
+            held_leaves,
+            max_rate,
+            prebuilt_leaves,
+            require_approvals,
+            approver_team,
+        } => {
             let update = KeyUpdate {
                 profile: profile.map(Into::into),
                 held_leaves,
                 max_rate,
                 prebuilt_leaves: prebuilt_leaves.and_then(|leaves| leaves.0),
                 reset_prebuilt_leaves: matches!(prebuilt_leaves, Some(PrebuiltLeaves(None))),
+                required_approvals: require_approvals,
+                approver_team,
             };
             print_result(options, &client.update_key(&name, &update).await?, format_status)
         }
@@ -156,6 +182,10 @@ pub async fn run(
             let update = KeyUpdate { held_leaves: Some(keep), ..KeyUpdate::default() };
             print_result(options, &client.update_key(&name, &update).await?, format_status)
         }
+        Action::Retire { name, cancel: true, .. } => {
+            print_state(client.cancel_retirement(&name).await?)
+        }
+        Action::Retire { name, after, .. } => print_state(client.retire_key(&name, after).await?),
         Action::Freeze { name } => print_state(client.set_key_frozen(&name, true).await?),
         Action::Unfreeze { name } => print_state(client.set_key_frozen(&name, false).await?),
     }
@@ -285,6 +315,7 @@ fn format_status(key: &KeyStatus) -> String {
         ("key", format!("{} ({}, {})", key.name, key.params, key.hash)),
         ("profile", key.profile.map_or("none", DeviceProfile::as_str).into()),
         ("state", format_state(key) + if key.reuse_suspected { SUSPECT_ADVICE } else { "" }),
+        ("approvals", format_quorum(key)),
         ("capacity", format!("{} {} leaves", format_capacity_bar(key), HumanCount(key.capacity))),
         ("  # spent", HumanCount(key.spent).to_string()),
         (
@@ -326,6 +357,16 @@ fn format_status(key: &KeyStatus) -> String {
     format_table(rows.map(|(label, value)| [label.into(), value]))
 }
 
+fn format_quorum(key: &KeyStatus) -> String {
+    match (key.required_approvals, &key.approver_team) {
+        (0, _) => "none required".into(),
+        (count, Some(team)) => format!("{count} by the approvers of team {team}"),
+        (count, None) => format!(
+            "{count} by approvers that the operator issues, since a restore; see docs/approvals.md"
+        ),
+    }
+}
+
 fn format_built_leaves(key: &KeyStatus) -> String {
     let mut text = format!("{} leaves", HumanCount(key.built_leaves));
     if let Some(seconds) = key.built_leaves.checked_div(key.peak_leaves_per_second) {
@@ -364,11 +405,17 @@ fn format_share(count: u64, capacity: u64) -> String {
 
 fn format_state(key: &KeyStatus) -> String {
     let state = match key.state {
+        _ if key.retired => "retired",
         KeyState::Active => "active",
         KeyState::Frozen => "frozen",
         KeyState::Exhausted => "exhausted",
     };
-    format!("{state}{}", if key.reuse_suspected { ", SUSPECT" } else { "" })
+    let retirement = key.retires_at_ms.map(|time_ms| format!(", retires {}", format_time(time_ms)));
+    format!(
+        "{state}{}{}",
+        retirement.unwrap_or_default(),
+        if key.reuse_suspected { ", SUSPECT" } else { "" }
+    )
 }
 
 fn parse_params(text: &str) -> Result<String, leafsign_lms::ParamsError> {

@@ -1,22 +1,45 @@
-//! `leafsign login` and `leafsign login-rule`: OIDC login for CI jobs.
+//! `leafsign login` and `leafsign login-rule`: OIDC login for CI jobs and people.
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 
-use leafsign_client::Client;
+use anyhow::{Context, bail};
+use leafsign_client::{Client, ClientConfig};
 use leafsign_protocol::http::LoginRuleList;
 use leafsign_protocol::login::{DEFAULT_AUDIENCE, LoginRule};
+use leafsign_protocol::people::IdentityProvider;
 use serde_json::json;
 
 use crate::connection::{load_client_config, run_on_runtime};
+use crate::device_login::fetch_id_token;
 use crate::input::parse_pair;
-use crate::login::log_in;
+use crate::login::{LoginChoice, exchange_id_token, log_in};
 use crate::output::{format_table_with_header, print_result};
+use crate::tokens::RoleName;
 use crate::{GlobalOptions, UsageError};
+
+#[derive(clap::Args)]
+pub struct LoginArgs {
+    /// Log in as a person, who confirms a code in a browser
+    #[arg(long)]
+    device: bool,
+    /// For --device, if the cluster's login rules name several providers
+    #[arg(long, value_name = "URL", requires = "device")]
+    issuer: Option<String>,
+    /// For --device, if they name several audiences of that provider
+    #[arg(long, value_name = "ID", requires = "device")]
+    client_id: Option<String>,
+    /// If rules of several teams match [default: LEAFSIGN_TEAM]
+    #[arg(long)]
+    team: Option<String>,
+    /// If rules with several roles match
+    #[arg(long, ignore_case = true)]
+    role: Option<RoleName>,
+}
 
 #[derive(clap::Subcommand)]
 pub enum RuleAction {
-    /// Let the CI jobs whose ID tokens match act as a team
+    /// Let the CI jobs whose ID tokens match act as a team, or with --role the people
     Create {
         name: String,
         #[arg(long)]
@@ -24,8 +47,12 @@ pub enum RuleAction {
         /// Such as https://token.actions.githubusercontent.com or https://gitlab.com
         #[arg(long, value_name = "URL")]
         issuer: String,
+        /// For people, the OAuth client ID at their provider
         #[arg(long, default_value = DEFAULT_AUDIENCE)]
         audience: String,
+        /// Admit people, with this role; a claim then also matches an element of an array, as in groups=security
+        #[arg(long, ignore_case = true)]
+        role: Option<RoleName>,
         /// A claim that must match, such as repository=acme/boot; a VALUE that ends in * is a prefix
         #[arg(long = "claim", required = true, value_name = "NAME=VALUE", value_parser = parse_pair)]
         claims: Vec<(String, String)>,
@@ -36,11 +63,44 @@ pub enum RuleAction {
     Delete { name: String },
 }
 
-pub fn run_login(options: &GlobalOptions) -> anyhow::Result<ExitCode> {
+pub fn run_login(args: LoginArgs, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
+    let config = load_client_config(options)?;
+    let choice = LoginChoice { team: args.team.clone(), role: args.role.map(Into::into) };
     run_on_runtime(async {
-        let (_, token) = log_in(load_client_config(options)?).await?;
+        let (_, token) = if args.device {
+            let client = Client::new(ClientConfig { token: "anonymous".into(), ..config })?;
+            let provider = select_provider(client.list_identity_providers().await?, &args)?;
+            let id_token = fetch_id_token(&provider).await;
+            let id_token =
+                id_token.with_context(|| format!("cannot log in at {}", provider.issuer))?;
+            exchange_id_token(&client.with_token(&id_token)?, choice).await?
+        } else {
+            log_in(config, choice).await?
+        };
         print_result(options, &token, |token| token.token.clone())
     })
+}
+
+fn select_provider(
+    mut providers: Vec<IdentityProvider>,
+    args: &LoginArgs,
+) -> anyhow::Result<IdentityProvider> {
+    providers.retain(|provider| {
+        args.issuer.as_ref().is_none_or(|issuer| *issuer == provider.issuer)
+            && args.client_id.as_ref().is_none_or(|id| *id == provider.client_id)
+    });
+    let choices =
+        providers.iter().map(|it| format!("--issuer {} --client-id {:?}", it.issuer, it.client_id));
+    match providers.len() {
+        0 => bail!(
+            "no such login rule admits people; an admin can run `leafsign login-rule create --role ROLE`"
+        ),
+        1 => Ok(providers.remove(0)),
+        _ => bail!(
+            "people log in at several providers: pass {}",
+            Vec::from_iter(choices).join(", or ")
+        ),
+    }
 }
 
 pub async fn run_rule_action(
@@ -49,7 +109,7 @@ pub async fn run_rule_action(
     options: &GlobalOptions,
 ) -> anyhow::Result<ExitCode> {
     match action {
-        RuleAction::Create { name, team, issuer, audience, claims: pairs } => {
+        RuleAction::Create { name, team, issuer, audience, role, claims: pairs } => {
             let claims = BTreeMap::from_iter(pairs.clone());
             if claims.len() < pairs.len() {
                 return Err(UsageError(
@@ -58,7 +118,14 @@ pub async fn run_rule_action(
                 .into());
             }
             let rule = client
-                .create_login_rule(&LoginRule { name, team, issuer, audience, claims })
+                .create_login_rule(&LoginRule {
+                    name,
+                    team,
+                    issuer,
+                    audience,
+                    claims,
+                    role: role.map(Into::into),
+                })
                 .await?;
             print_result(options, &rule, |rule| format_rules(std::slice::from_ref(rule)))
         }
@@ -83,9 +150,15 @@ pub async fn run_rule_action(
 }
 
 fn format_rules(rules: &[LoginRule]) -> String {
-    let rows = rules.iter().cloned().map(|LoginRule { name, team, issuer, audience, claims }| {
-        let claims: Vec<_> = claims.iter().map(|(name, value)| format!("{name}={value}")).collect();
-        [name, team, issuer, audience, claims.join(" ")]
-    });
-    format_table_with_header(["RULE", "TEAM", "ISSUER", "AUDIENCE", "CLAIMS"], rows)
+    let rows =
+        rules.iter().cloned().map(|LoginRule { name, team, issuer, audience, claims, role }| {
+            let claims: Vec<_> =
+                claims.iter().map(|(name, value)| format!("{name}={value}")).collect();
+            let role = role.map(|role| role.as_str().into()).unwrap_or_default();
+            [name, team, issuer, audience, claims.join(" "), role]
+        });
+    format_table_with_header(
+        ["RULE", "TEAM", "ISSUER", "AUDIENCE", "CLAIMS", "ROLE OF PEOPLE"],
+        rows,
+    )
 }

@@ -1,5 +1,6 @@
 //! One module per command group, each with its arguments and `run`.
 
+mod approval;
 mod audit;
 mod caliptra;
 mod certificate;
@@ -31,7 +32,7 @@ pub enum ClientCommand {
     /// Sign and verify Caliptra's firmware bundles
     #[command(subcommand)]
     Caliptra(caliptra::Action),
-    /// Create, inspect and freeze keys
+    /// Create, inspect, freeze and retire keys
     #[command(subcommand)]
     Key(key::Action),
     /// Manage teams, their grants and their limits
@@ -40,9 +41,12 @@ pub enum ClientCommand {
     /// Manage bearer tokens
     #[command(subcommand)]
     Token(token::Action),
-    /// Exchange a CI job's OIDC ID token for a token, and print it; other commands do so by themselves
-    Login,
-    /// Map the OIDC ID tokens of CI jobs to teams
+    /// Request, inspect, approve and reject signatures and changes that need several people
+    #[command(subcommand)]
+    Approval(approval::Action),
+    /// Log in with OIDC, and print a token for one hour; in a CI job other commands do so by themselves
+    Login(login::LoginArgs),
+    /// Map the OIDC ID tokens of CI jobs and people to teams
     #[command(subcommand)]
     LoginRule(login::RuleAction),
     /// Search, export and verify the audit log
@@ -69,7 +73,10 @@ impl ClientCommand {
             Self::Token(action) => {
                 run_with_client(options, async |client| token::run(&client, action, options).await)
             }
-            Self::Login => login::run_login(options),
+            Self::Approval(action) => run_with_client(options, async |client| {
+                approval::run(&client, action, options).await
+            }),
+            Self::Login(args) => login::run_login(args, options),
             Self::LoginRule(action) => run_with_client(options, async |client| {
                 login::run_rule_action(&client, action, options).await
             }),

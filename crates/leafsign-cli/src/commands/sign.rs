@@ -14,15 +14,17 @@ use leafsign_protocol::request_id::check_id_text;
 use leafsign_protocol::{Attributes, DeviceProfile, ErrorCode};
 use serde_json::json;
 
-use crate::connection::run_with_client;
+use crate::connection::{load_client_config, run_on_runtime};
 use crate::formats::{
     Prehash, PrehashOption, SignatureFormat, is_stream, list_signed_files, read_public_key,
 };
 use crate::input::{is_standard_input, parse_pair, read_file};
+use crate::login::ClientSource;
 use crate::output::{is_standard_output, print_result, reserve_standard_output};
 use crate::output_file::check_outputs;
 use crate::platform::is_mount_point;
 use crate::profiles::{SignSettings, resolve_key};
+use crate::sign_approvals::{request_approvals, wait_for_approval};
 use crate::sign_jobs::{FileJob, FileResult, MAX_GROUP_BYTE_COUNT, SignOptions, sign_files};
 use crate::{GlobalOptions, UsageError};
 
@@ -62,6 +64,12 @@ pub struct Args {
     /// removes one
     #[arg(long = "annotation", value_name = "NAME=VALUE", value_parser = parse_pair)]
     annotations: Vec<(String, String)>,
+    /// If the key requires approvals, wait until they are given; the request is made in any case
+    #[arg(long)]
+    wait: bool,
+    /// For the approvers, if the key requires approvals
+    #[arg(long, value_name = "TEXT")]
+    reason: Option<String>,
 }
 
 #[derive(Clone, Copy, Eq, PartialEq, clap::ValueEnum)]
@@ -79,24 +87,52 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
     let jobs = create_jobs(&args)?;
     let cms_options =
         args.certificate.as_deref().map(|path| create_cms_options(&args, path)).transpose()?;
-    run_with_client(options, async |client| {
-        let results = if let Some((sign_options, public_key)) = cms_options {
-            client.pin_public_key(&args.key, public_key);
-            sign_files(&client, &jobs, sign_options).await
-        } else if let Some(results) = sign_without_profile(&client, &jobs, &args).await {
-            results
-        } else {
-            let profile = resolve_profile(&client, &args).await?;
-            let sign_options = create_sign_options(&args, profile);
-            check_sign_options(&client, &jobs, &sign_options).await?;
-            sign_files(&client, &jobs, sign_options).await
-        };
+    let source = ClientSource::new(load_client_config(options)?)?;
+    run_on_runtime(async {
+        let mut client = source.get_client().await?;
+        let mut results = sign_jobs(&client, &jobs, &args, cms_options.clone()).await?;
+        let reason = args.reason.as_deref().unwrap_or_default();
+        let approval_ids =
+            request_approvals(&client, &args.key, reason, &jobs, &mut results).await?;
+        if args.wait && !approval_ids.is_empty() {
+            let (waiting_jobs, old_results): (Vec<_>, Vec<_>) = (jobs
+                .iter()
+                .cloned()
+                .zip(&mut results))
+            .filter(|(_, result)| result.as_ref().is_err_and(|error| error.approval_id.is_some()))
+            .unzip();
+            for id in &approval_ids {
+                wait_for_approval(&source, id).await?;
+            }
+            client = source.get_client().await?;
+            let new_results = sign_jobs(&client, &waiting_jobs, &args, cms_options).await?;
+            old_results.into_iter().zip(new_results).for_each(|(old, new)| *old = new);
+        }
         let exit_code = report_results(&jobs, &results, options);
         if let Some(warning) = describe_low_key(&client, &args.key, &results).await {
             eprintln!("warning: {warning}");
         }
         exit_code
     })
+}
+
+/// `cms_options` are those of [`create_cms_options`].
+async fn sign_jobs(
+    client: &Client,
+    jobs: &[FileJob],
+    args: &Args,
+    cms_options: Option<(SignOptions, Vec<u8>)>,
+) -> anyhow::Result<Vec<FileResult>> {
+    if let Some((sign_options, public_key)) = cms_options {
+        client.pin_public_key(&args.key, public_key);
+        return Ok(sign_files(client, jobs, sign_options).await);
+    }
+    if let Some(results) = sign_without_profile(client, jobs, args).await {
+        return Ok(results);
+    }
+    let sign_options = create_sign_options(args, resolve_profile(client, args).await?);
+    check_sign_options(client, jobs, &sign_options).await?;
+    Ok(sign_files(client, jobs, sign_options).await)
 }
 
 /// Checks every path before any leaf is spent.
@@ -121,6 +157,11 @@ fn create_job(input: &Path, args: &Args) -> anyhow::Result<FileJob> {
         let metadata = input.metadata().with_context(|| input.display().to_string())?;
         ensure!(!metadata.is_dir(), "{} is a directory: list the files in it", input.display());
         (len, version) = (Some(metadata.len()), Some((&metadata).into()));
+    }
+    if args.wait && len.is_none() {
+        let message =
+            format!("--wait reads each file twice, but {} is not a regular file", input.display());
+        return Err(UsageError(message).into());
     }
     let output = match &args.output {
         Some(output) => output.clone(),
@@ -324,10 +365,12 @@ fn report_results(
             }
             Err(error) => {
                 failure_count += 1;
-                if last_error.replace(error) != Some(error) {
+                if last_error.replace(&error.text) != Some(&error.text) {
                     eprintln!("error: cannot sign {file}: {}", error.text);
                 }
-                items.push(json!({ "file": file, "error": error.text, "code": error.code }));
+                let mut item = json!({ "file": file, "error": error.text, "code": error.code });
+                error.approval_id.iter().for_each(|id| item["approval"] = json!(id));
+                items.push(item);
             }
         }
     }

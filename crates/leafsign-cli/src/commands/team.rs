@@ -1,15 +1,18 @@
 //! `leafsign team`: teams, their grants and their limits.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use leafsign_client::Client;
 use leafsign_protocol::ADMIN_TEAM;
 use leafsign_protocol::admin::{TeamSpec, TeamStatus, TeamUpdate};
 use leafsign_protocol::http::TeamList;
+use leafsign_protocol::login::ClaimPatterns;
+use serde_json::json;
 
-use crate::GlobalOptions;
 use crate::input::parse_pair;
 use crate::output::{format_table_with_header, print_result};
+use crate::{GlobalOptions, UsageError};
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -29,7 +32,7 @@ pub enum Action {
     /// Change a team's grants or limits
     #[command(group = clap::ArgGroup::new("change").required(true).multiple(true)
         .args(["grant", "revoke", "rate_limit", "leaf_quota", "no_rate_limit", "no_leaf_quota",
-            "grant_quotas", "no_grant_quota"]))]
+            "grant_quotas", "no_grant_quota", "required_claims", "no_required_claims"]))]
     Update {
         name: String,
         /// Keys that the team may sign with from now on
@@ -49,7 +52,16 @@ pub enum Action {
         /// Remove the quotas of these keys
         #[arg(long, value_name = "KEY", value_delimiter = ',')]
         no_grant_quota: Vec<String>,
+        /// Sign with KEY only after a login with this claim, such as rom:ref=refs/tags/v*; the claims of
+        /// one command replace the key's earlier ones
+        #[arg(long = "require-claim", value_name = "KEY:NAME=VALUE", value_parser = parse_required_claim)]
+        required_claims: Vec<(String, String, String)>,
+        /// Remove the required claims of these keys
+        #[arg(long, value_name = "KEY", value_delimiter = ',')]
+        no_required_claims: Vec<String>,
     },
+    /// Delete a team with its tokens, grants and login rules; the audit log keeps its records and its name
+    Delete { name: String },
     /// Refuse all of a team's requests
     Suspend(Target),
     /// Accept a suspended team's requests again
@@ -107,6 +119,8 @@ pub async fn run(
             no_rate_limit,
             no_leaf_quota,
             no_grant_quota,
+            required_claims,
+            no_required_claims,
         } => {
             let update = TeamUpdate {
                 grant_keys: grant,
@@ -117,8 +131,15 @@ pub async fn run(
                 remove_leaf_quota: no_leaf_quota,
                 grant_quotas: limits.grant_quotas.into_iter().collect(),
                 remove_grant_quotas: no_grant_quota,
+                grant_claims: collect_grant_claims(required_claims, no_required_claims)?,
             };
             print_team(client.update_team(&name, &update).await?)
+        }
+        Action::Delete { name } => {
+            client.delete_team(&name).await?;
+            print_result(options, &json!({ "name": name, "deleted": true }), |_| {
+                format!("deleted team {name}")
+            })
         }
         Action::Suspend(target) => {
             print_teams(client.set_team_suspended(target.name.as_deref(), true).await?)
@@ -146,11 +167,36 @@ fn format_teams(teams: &[TeamStatus]) -> String {
 }
 
 fn format_grants(team: &TeamStatus) -> String {
-    let format_grant = |key: &String| match team.grant_quotas.get(key) {
-        Some(quota) => format!("{key}({}/{})", quota.spent, quota.leaf_quota),
-        None => key.clone(),
+    let format_grant = |key: &String| {
+        let quota =
+            team.grant_quotas.get(key).map(|it| format!("({}/{})", it.spent, it.leaf_quota));
+        let claims = team.grant_claims.get(key).into_iter().flatten();
+        let claims = claims.map(|(name, pattern)| format!("[{name}={pattern}]"));
+        String::from_iter([key.clone()].into_iter().chain(quota).chain(claims))
     };
     team.keys.iter().map(format_grant).collect::<Vec<_>>().join(",")
+}
+
+fn collect_grant_claims(
+    required_claims: Vec<(String, String, String)>,
+    cleared_keys: Vec<String>,
+) -> Result<BTreeMap<String, ClaimPatterns>, UsageError> {
+    let mut claims =
+        BTreeMap::from_iter(cleared_keys.into_iter().map(|key| (key, ClaimPatterns::new())));
+    for (key, name, pattern) in required_claims {
+        if claims.entry(key.clone()).or_default().insert(name.clone(), pattern).is_some() {
+            return Err(UsageError(format!(
+                "--require-claim names the claim {name} of key {key} twice"
+            )));
+        }
+    }
+    Ok(claims)
+}
+
+fn parse_required_claim(text: &str) -> Result<(String, String, String), &'static str> {
+    let parts = text.split_once(':').and_then(|(key, claim)| Some((key, parse_pair(claim).ok()?)));
+    let (key, (name, pattern)) = parts.ok_or("expected KEY:NAME=VALUE")?;
+    Ok((key.into(), name, pattern))
 }
 
 fn parse_quota(text: &str) -> Result<(String, u64), &'static str> {

@@ -3,13 +3,14 @@
 use std::process::ExitCode;
 
 use leafsign_client::Client;
+use leafsign_protocol::ErrorCode;
 use leafsign_protocol::http::TokenList;
 use serde_json::json;
 
 use crate::GlobalOptions;
 use crate::output::{format_table_with_header, print_result};
 use crate::time::{format_time, parse_duration_seconds};
-use crate::tokens::{AdminRole, find_token_team, resolve_token_id};
+use crate::tokens::{RoleName, find_token_team, resolve_token_id};
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -19,10 +20,17 @@ pub enum Action {
         /// Lifetime such as 12h or 90d; unlimited by default
         #[arg(long, value_name = "DURATION", value_parser = parse_duration_seconds)]
         expires_in: Option<u64>,
-        /// For the team `admin` [default: admin]
+        /// [default: admin for the team `admin`, else signer]
         #[arg(long, ignore_case = true)]
-        role: Option<AdminRole>,
+        role: Option<RoleName>,
+        /// What the token is for
+        #[arg(long, value_name = "TEXT")]
+        label: Option<String>,
     },
+    /// Show the team, the role and the owner of the token in use
+    Status,
+    /// Revoke the token in use, and print one with the same role, owner, label and expiry
+    Rotate,
     /// List a team's tokens, without their secrets
     List { team: String },
     /// Revoke a token on every signer
@@ -34,6 +42,8 @@ pub enum Action {
         #[arg(value_name = "ID_OR_TOKEN")]
         id: String,
     },
+    /// Revoke the token in use
+    RevokeSelf,
 }
 
 pub async fn run(
@@ -42,9 +52,9 @@ pub async fn run(
     options: &GlobalOptions,
 ) -> anyhow::Result<ExitCode> {
     match action {
-        Action::Create { team, expires_in, role } => {
+        Action::Create { team, expires_in, role, label } => {
             let token =
-                client.create_token_with_role(&team, role.map(Into::into), expires_in).await?;
+                client.create_labeled_token(&team, role.map(Into::into), expires_in, label).await?;
             print_result(options, &token, |token| {
                 // Standard output has the secret alone, for `TOKEN=$(leafsign token create ...)`.
                 eprintln!(
@@ -55,6 +65,19 @@ pub async fn run(
                 token.token.clone()
             })
         }
+        Action::Status => print_result(options, &client.get_own_token().await?, |token| {
+            let list = TokenList { tokens: vec![token.clone()], next: None };
+            format!("team {}\n{}", token.team, format_tokens(&list))
+        }),
+        Action::Rotate => print_result(options, &client.rotate_own_token().await?, |token| {
+            let expiry = format_expiry(token.expires_at_ms);
+            eprintln!("revoked the old token, and created token {}; expires: {expiry}", token.id);
+            token.token.clone()
+        }),
+        Action::RevokeSelf => {
+            client.revoke_own_token().await?;
+            print_result(options, &json!({ "revoked": true }), |_| "revoked the token".into())
+        }
         Action::List { team } => print_result(
             options,
             &TokenList { tokens: client.list_tokens(&team).await?, next: None },
@@ -62,11 +85,17 @@ pub async fn run(
         ),
         Action::Revoke { team, id } => {
             let id = resolve_token_id(&id)?;
+            let is_own_token = team.is_none() && id == client.get_token_id();
             let team = match team {
                 Some(team) => team,
                 None => find_token_team(client, &id).await?,
             };
-            client.revoke_token(&team, &id).await?;
+            match client.revoke_token(&team, &id).await {
+                Err(error) if is_own_token && error.get_code() == Some(ErrorCode::Forbidden) => {
+                    client.revoke_own_token().await?
+                }
+                result => result?,
+            }
             print_result(options, &json!({ "team": team, "id": id, "revoked": true }), |_| {
                 format!("revoked token {id} of team {team}")
             })
@@ -82,9 +111,14 @@ fn format_tokens(list: &TokenList) -> String {
             format_expiry(token.expires_at_ms),
             token.role.as_str().into(),
             token.login_rule.clone().unwrap_or_default(),
+            token.owner.clone().unwrap_or_default(),
+            token.label.clone().unwrap_or_default(),
         ]
     });
-    format_table_with_header(["ID", "CREATED", "EXPIRES", "ROLE", "LOGIN RULE"], rows)
+    format_table_with_header(
+        ["ID", "CREATED", "EXPIRES", "ROLE", "LOGIN RULE", "OWNER", "LABEL"],
+        rows,
+    )
 }
 
 fn format_expiry(expires_at_ms: Option<u64>) -> String {

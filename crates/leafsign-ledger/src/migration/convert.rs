@@ -122,6 +122,7 @@ fn convert_key(key: version_1::Key, clock: Clock) -> Key {
         },
         is_frozen: key.is_frozen,
         policy: KeyPolicy::default(),
+        controls: None,
         grant_quotas: BTreeMap::new(),
         is_reuse_suspected: false,
         // Version 1 did not keep this time. The latest possible one hides no use of the key.

@@ -184,9 +184,12 @@ impl Replica {
         waiter: Waiter,
         mark: Mark,
         deadline: Duration,
-        content: Content,
+        mut content: Content,
         actions: &mut Vec<Action>,
     ) {
+        if self.signers.has_wire_version_5(waiter.connection) {
+            content.convert_to_wire_version_5();
+        }
         match content {
             Content::Outcome(outcome) => self.send_to_signer(
                 waiter.connection,

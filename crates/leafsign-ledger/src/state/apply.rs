@@ -13,7 +13,7 @@ use super::decision::{
 use super::effects::{Effects, Reply};
 use super::limits::truncate_description;
 use super::records::{BlobKind, Records};
-use super::{Key, KeyIndex, LedgerState, Session, Team, Token};
+use super::{Key, KeyIndex, LedgerState, Session, Team, TokenCreation, TokenProfile};
 use crate::consensus::Entry;
 use crate::storage::{MAX_BLOB_LEN, StorageError};
 
@@ -359,19 +359,43 @@ impl LedgerState {
         change: Change,
         records: &mut Records<'_>,
     ) -> Result<(), ApplyError> {
-        let created_at_ms = self.header.clock.wall_time_ms;
-        self.check_version(change.event.get_min_version())?;
-        match change.event {
+        let Change { operation_id, credential_id, event, description } = change;
+        self.check_version(event.get_min_version())?;
+        ensure(self.list_required_quorums([&event]).is_empty(), CheckFailure::ForbiddenByControls)?;
+        // A change can remove its own token, and a login creates it.
+        let actor = credential_id.and_then(|id| self.tokens.format_actor(id));
+        self.apply_event(event, operation_id, credential_id, records)?;
+        let operations = Arc::make_mut(&mut self.recent_operations);
+        operations.truncate(RECENT_OPERATION_COUNT - 1);
+        operations.push_front((operation_id, credential_id.unwrap_or(0)));
+        let actor = credential_id.map_or("operator".into(), |id| {
+            actor.or_else(|| self.tokens.format_actor(id)).unwrap_or_else(|| format_token_id(id))
+        });
+        Ok(self.record_action(actor, description, records)?)
+    }
+
+    /// The caller has checked the approvals that `event` needs.
+    pub(super) fn apply_event(
+        &mut self,
+        event: AdminEvent,
+        operation_id: u128,
+        credential_id: Option<u64>,
+        records: &mut Records<'_>,
+    ) -> Result<(), ApplyError> {
+        match event {
             AdminEvent::CreateKey(new_key) => {
-                self.create_key(new_key, change.operation_id, records)?;
+                self.create_key(new_key, operation_id, records)?;
                 self.record_refusal_index();
             }
             AdminEvent::ImportKey { key, first_leaf } => {
-                self.import_key(key, first_leaf, change.operation_id, records)?;
+                self.import_key(key, first_leaf, operation_id, records)?;
                 self.record_refusal_index();
             }
             AdminEvent::SetKeyFrozen { key_index, is_frozen } => {
-                self.get_key_mut(key_index)?.is_frozen = is_frozen
+                let key = self.get_key_mut(key_index)?;
+                let is_allowed = is_frozen || key.check_not_retiring().is_ok();
+                ensure(is_allowed, CheckFailure::ForbiddenByControls)?;
+                key.is_frozen = is_frozen
             }
             AdminEvent::SetKeyPolicy { key_index, policy } => {
                 self.get_key_mut(key_index)?.policy = policy
@@ -385,7 +409,10 @@ impl LedgerState {
                 Arc::make_mut(demand).fixed_prebuilt_leaves = leaf_count
             }
             AdminEvent::CreateTeam { name, change } => {
-                ensure(self.teams.find_team(&name).is_err(), CheckFailure::DuplicateSubject)?;
+                ensure(
+                    self.teams.find_with_deleted(&name).is_err(),
+                    CheckFailure::DuplicateSubject,
+                )?;
                 self.check_grants(&change)?;
                 let team_id = self.teams.add_team(Team { name, ..Team::default() }, 0);
                 self.change_team(team_id, change)?;
@@ -402,19 +429,34 @@ impl LedgerState {
                 self.record_refusal_index();
             }
             AdminEvent::CreateToken { token_hash, team_id, expires_at_ms, role, login } => {
-                ensure(self.teams.contains(team_id), CheckFailure::UnknownSubject)?;
-                ensure(self.tokens.get(&token_hash).is_none(), CheckFailure::DuplicateSubject)?;
-                let token = Token::new(&token_hash, team_id, created_at_ms, expires_at_ms);
-                self.contexts.remove_credential(token.credential_id);
-                self.tokens.insert(token_hash, Token { role, login: login.map(Arc::new), ..token });
+                let profile = TokenProfile::default();
+                self.create_token(TokenCreation {
+                    token_hash,
+                    team_id,
+                    expires_at_ms,
+                    role,
+                    login,
+                    profile,
+                })?
+            }
+            AdminEvent::CreateProfiledToken(creation) => self.create_token(*creation)?,
+            AdminEvent::Control(event) => {
+                self.apply_control_event(event, credential_id, records)?
             }
             AdminEvent::SetLoginRule(rule) => {
-                ensure(self.teams.find_team(&rule.team).is_ok(), CheckFailure::UnknownSubject)?;
+                let team_id =
+                    self.teams.find_team(&rule.team).or(Err(CheckFailure::UnknownSubject))?;
+                if rule.admits_approvers() {
+                    self.record_approver_change(team_id)?;
+                }
                 self.login_rules.insert_mut(rule.name.clone(), rule);
             }
             AdminEvent::DeleteLoginRule { name } => {
                 let rule = self.login_rules.get(&name).ok_or(CheckFailure::UnknownSubject)?;
                 let team_id = self.teams.find_team(&rule.team).expect("a rule's team exists");
+                if rule.admits_approvers() {
+                    self.record_approver_change(team_id)?;
+                }
                 self.login_rules.remove_mut(&name);
                 self.tokens.remove_logins(team_id, &name);
             }
@@ -425,14 +467,7 @@ impl LedgerState {
                 token_hashes.iter().for_each(|token_hash| self.tokens.revoke(token_hash))
             }
         }
-        let operations = Arc::make_mut(&mut self.recent_operations);
-        operations.truncate(RECENT_OPERATION_COUNT - 1);
-        operations.push_front((change.operation_id, change.credential_id.unwrap_or(0)));
-        Ok(self.record_action(
-            change.credential_id.map_or("operator".into(), format_token_id),
-            change.description,
-            records,
-        )?)
+        Ok(())
     }
 
     fn change_team(&mut self, team_id: TeamId, mut change: TeamChange) -> Result<(), CheckFailure> {

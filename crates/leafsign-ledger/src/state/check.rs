@@ -23,6 +23,8 @@ pub enum CheckFailure {
     AttributionTooLong,
     #[error("its counters of leaves differ from this replica's")]
     CountersDiffer,
+    #[error("it lacks an approval or a claim, or contradicts a key's retirement")]
+    ForbiddenByControls,
     #[error("its seeds are not the next ones under the new key-encryption key")]
     WrongWrapping,
 }

@@ -1,6 +1,8 @@
 //! The content of log entries. These types are a disk format and a wire format: within a cluster
 //! version, none may change, and [`Refusal`] may only gain variants.
 
+pub mod access;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -23,8 +25,8 @@ use super::slice::TreeSlice;
 use super::version_4_recovery::{EpochRecord, Receipt};
 use crate::ReplicaError;
 pub use crate::reservations::Seal;
+use crate::reservations::{RecordedControls, RecordedSectors, StorePlacement};
 use crate::reservations::{RecordedSeals, SkippedRange};
-use crate::reservations::{RecordedSectors, StorePlacement};
 
 /// The payload of an entry: the leader's clocks, and what it decided since its previous entry.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -337,6 +339,8 @@ pub enum AdminEvent {
         key_index: KeyIndex,
         leaf_count: Option<u64>,
     },
+    CreateProfiledToken(Box<access::TokenCreation>),
+    Control(access::ControlEvent),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -357,10 +361,12 @@ pub enum Suspension {
     AllTeams,
     /// Of this team by its name; only a request that names it ends it.
     Named,
+    /// The team is deleted, which never ends. Since cluster version 5.
+    Deleted,
 }
 
 /// The OIDC login that created a token.
-#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct TokenLogin {
     pub rule_name: String,
     /// Copied to the audit record of each binding.
@@ -452,6 +458,8 @@ pub struct Restore {
     /// See [`super::RecoveryState`].
     pub absent_sectors: BTreeMap<super::CeilingId, RecordedSectors>,
     pub lost_mark: Option<Mark>,
+    /// What the records hold, also for absent keys.
+    pub controls: BTreeMap<super::CeilingId, RecordedControls>,
 }
 
 impl Batch {
@@ -482,9 +490,11 @@ impl AdminEvent {
             | Self::CreateToken { .. }
             | Self::RevokeTokens { .. }
             | Self::SetKeyPolicy { .. }
-            | Self::SetLoginRule(_)
             | Self::DeleteLoginRule { .. } => 0,
             Self::RevokeCertificates(_) => 4,
+            Self::SetLoginRule(rule) if rule.role.is_some() => 5,
+            Self::SetLoginRule(_) => 0,
+            Self::CreateProfiledToken(_) | Self::Control(_) => 5,
             Self::SetKeyRate { .. } | Self::ImportKey { .. } | Self::SetPrebuiltLeaves { .. } => 5,
         }
     }

@@ -73,7 +73,8 @@ impl LedgerState {
                     self.stores.destination_ids.clear();
                 }
             }
-            EpochCause::Restored(restore) => {
+            EpochCause::Restored(mut restore) => {
+                self.restore_controls(std::mem::take(&mut restore.controls))?;
                 self.void_leaves(&restore.voided_leaves)?;
                 self.record_restore(restore.new_admin_token_hash)?;
                 self.enter_generation(restore);

@@ -8,12 +8,14 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use leafsign_lms::KeyParams;
 use leafsign_protocol::admin::GrantQuota;
+use leafsign_protocol::login::ClaimPatterns;
 use leafsign_protocol::signer::LeaseHint;
 use leafsign_protocol::{KeyId, TeamId, TreeId, is_mutant};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
 use super::LedgerClock;
+use super::decision::access::Quorum;
 use super::decision::{KeyPolicy, NewKey};
 use super::demand::{KeyDemand, Peaks};
 use super::leaves::Leaves;
@@ -21,7 +23,7 @@ use super::ranges::RangeSet;
 use super::rate::TokenBucket;
 use super::sector_state::SectorState;
 use super::slice::SliceLayout;
-use crate::reservations::RecordedKey;
+use crate::reservations::{RecordedControls, RecordedKey};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Key {
@@ -30,6 +32,7 @@ pub struct Key {
     pub sectors: SectorState,
     pub is_frozen: bool,
     pub policy: KeyPolicy,
+    pub controls: Option<Arc<KeyControls>>,
     /// They are here, not with the teams, because a binding copies its key anyway. A quota outlives
     /// its grant, so that granting the key again resets nothing.
     pub grant_quotas: BTreeMap<TeamId, GrantQuota>,
@@ -49,6 +52,19 @@ pub struct Key {
     pub faulty_leaves: Arc<RangeSet>,
     /// Leaves whose bindings a restore has voided, and which must never sign.
     pub voided_leaves: Arc<RangeSet>,
+}
+
+/// What restricts a key beyond its grants. Most keys have none, and then a binding pays only for one comparison.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct KeyControls {
+    pub quorum: Option<Quorum>,
+    /// The claims that the login of a team's token must have. They outlive the grant, like its quota.
+    pub grant_claims: BTreeMap<TeamId, ClaimPatterns>,
+    /// The ledger's elapsed time at which the key retires, so that no step of a wall clock shortens
+    /// the waiting period.
+    pub retirement_due_us: Option<u64>,
+    /// Its `is_retired` is set only after a majority of the records has it.
+    pub recorded: RecordedControls,
 }
 
 /// What never changes about a key.
@@ -112,6 +128,7 @@ impl Key {
             sectors: SectorState::Unplaced,
             is_frozen: false,
             policy,
+            controls: None,
             grant_quotas: BTreeMap::new(),
             is_reuse_suspected: false,
             last_spent_at_ms: 0,

@@ -18,6 +18,7 @@ use leafsign_protocol::audit::AuditHead;
 use leafsign_protocol::{DecodeError, Epoch, KeyId, LogPosition, TeamId, decode, encode};
 use serde::{Deserialize, Serialize};
 
+use super::tokens::Version4Tokens;
 use super::tree_blocks::TreeLayout;
 use super::version_4_recovery::{Receipt, Timeline, Version4Recovery};
 use crate::consensus::Members;
@@ -26,7 +27,7 @@ use crate::state::{
     AcceptedMark, CeilingId, HashedMap, Header, History, Key, KeyIdentity, KeyIndex, KeyPolicy,
     Leaves, LedgerClock, LedgerState, LoggedRevocations, LoginRules, Operations, RangeQueue,
     RangeSet, RecoveryState, Seal, SectorState, Sessions, StoreState, TeamRates, Teams,
-    TokenBucket, Tokens, TreeBlocks,
+    TokenBucket, TreeBlocks,
 };
 
 /// The highest cluster version whose state has one of these layouts.
@@ -43,7 +44,7 @@ struct Version2Fields {
     key_ids: Arc<HashedMap<KeyId, KeyIndex>>,
     sessions: Arc<Sessions>,
     teams: Teams,
-    tokens: Tokens,
+    tokens: Version4Tokens,
     login_rules: LoginRules,
     audit_head: AuditHead,
     receipt: Option<Arc<Receipt>>,
@@ -140,7 +141,7 @@ pub fn encode_state(state: &LedgerState) -> Bytes {
         key_ids: state.key_ids.clone(),
         sessions: state.sessions.clone(),
         teams: state.teams.clone(),
-        tokens: state.tokens.clone(),
+        tokens: Version4Tokens(state.tokens.clone()),
         login_rules: state.login_rules.clone(),
         audit_head: state.audit_head.wait_for_head(),
         receipt: state.receipt.clone(),
@@ -200,7 +201,8 @@ pub fn decode_state(bytes: &[u8], version: u32) -> Result<LedgerState, DecodeErr
         sessions: version_2.sessions,
         teams: version_2.teams,
         team_rates: version_4.team_rates,
-        tokens: version_2.tokens,
+        tokens: version_2.tokens.0,
+        controls: Default::default(),
         login_rules: version_2.login_rules,
         revocations: version_4.revocations,
         expiry_time_ms: version_4.expiry_time_ms,
@@ -304,6 +306,7 @@ impl From<KeyLayout> for Key {
             sectors: SectorState::Unplaced,
             is_frozen: layout.is_frozen,
             policy: layout.policy,
+            controls: None,
             grant_quotas: layout.grant_quotas,
             is_reuse_suspected: layout.is_reuse_suspected,
             last_spent_at_ms: layout.last_spent_at_ms,

@@ -6,6 +6,8 @@
 //! with the original, so other threads can read or encode one while applying goes on.
 
 mod apply;
+mod approval_rules;
+mod approvals;
 mod audit_chain;
 mod audit_head;
 mod call_clock;
@@ -14,6 +16,7 @@ mod certificate_hashes;
 mod check;
 mod chunked_vec;
 mod contexts;
+mod controls;
 mod decision;
 mod demand;
 mod effects;
@@ -40,6 +43,7 @@ mod sector_state;
 mod sectors;
 mod signing;
 mod slice;
+mod team_deletion;
 mod teams;
 #[cfg(test)]
 pub mod tests;
@@ -59,6 +63,7 @@ use leafsign_protocol::{
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
+pub use self::approvals::Approval;
 pub use self::audit_chain::AuditScan;
 pub use self::audit_head::{AuditHasher, PendingAuditHead};
 pub use self::call_clock::CallClock;
@@ -66,6 +71,10 @@ pub use self::certificate_hashes::{CertificateHashes, HashLocation};
 pub use self::check::CheckFailure;
 pub use self::chunked_vec::ChunkedVec;
 pub use self::contexts::{Context, OpenContexts};
+pub use self::controls::Controls;
+pub use self::decision::access::{
+    ApprovalRequest, ControlEvent, Quorum, Subject, TokenCreation, TokenProfile,
+};
 pub use self::decision::{
     AcceptedMark, AdminEvent, Answer, Batch, CertificateHash, Change, Decision, EpochCause,
     EpochStart, HashedTrees, KeyIndex, KeyPolicy, KeyRotation, NewKey, OperationKey, Origin,
@@ -136,6 +145,7 @@ pub struct LedgerState {
     pub team_rates: TeamRates,
     pub tokens: Tokens,
     pub login_rules: LoginRules,
+    pub controls: Controls,
     pub revocations: LoggedRevocations,
     /// The highest recent wall time, so that a leader whose clock is behind revives no expired token.
     pub expiry_time_ms: u64,
@@ -299,6 +309,7 @@ impl LedgerState {
         let ceilings = self.absent_ceilings.iter();
         ceilings.map(|(id, ceiling)| RecordedKey {
             sectors: self.recovery.absent_sectors.get(id).copied(),
+            controls: self.controls.absent.get(id).copied().map(Box::new),
             ..RecordedKey::from_ceiling(*id, *ceiling)
         })
     }

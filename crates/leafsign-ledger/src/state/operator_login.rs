@@ -22,8 +22,13 @@ impl TokenLogin {
         Self { rule_name: RULE_NAME.into(), claims: claims.into_iter().chain(time_claim).collect() }
     }
 
+    pub fn is_from_operator(&self) -> bool {
+        self.rule_name == RULE_NAME
+    }
+
     pub fn has_revoked_certificate(&self, revoked: &RevokedCertificates) -> bool {
-        self.parse_certificate().is_some_and(|id| revoked.contains_operator(&id))
+        self.is_from_operator()
+            && self.parse_certificate().is_some_and(|id| revoked.contains_operator(&id))
     }
 
     fn parse_certificate(&self) -> Option<OperatorId> {

@@ -59,6 +59,10 @@ impl TeamRates {
         bucket.map_or(rate_limit, |bucket| bucket.get_level(now_us)) > 0
     }
 
+    pub(super) fn remove_team(&mut self, team_id: TeamId) {
+        self.0.remove_mut(&team_id);
+    }
+
     /// A new `rate_limit` starts with a full bucket.
     pub(super) fn withdraw_leaf(&mut self, team_id: TeamId, rate_limit: u64, now_us: u64) {
         if self.0.get(&team_id).is_none_or(|bucket| bucket.rate != rate_limit) {

@@ -21,6 +21,8 @@ impl LedgerState {
     pub fn spend_leaf(&mut self, session: u64, item: &SignItem) -> Result<(), CheckFailure> {
         let Some(leaf) = item.verdict.get_new_leaf() else { return Ok(()) };
         ensure(self.teams.contains(item.team_id), CheckFailure::UnknownSubject)?;
+        let permit = self.check_controls(item, !matches!(item.verdict, Verdict::Bind(_)));
+        let permit = permit.or(Err(CheckFailure::ForbiddenByControls))?;
         let (wall_time_ms, has_version_5) =
             (self.header.clock.wall_time_ms, self.header.has_version_5());
         let key = self.get_key_mut(item.key_index)?;
@@ -36,6 +38,7 @@ impl LedgerState {
             }
             self.teams.count_leaf(item.team_id);
         }
+        self.use_permit(permit);
         if let Some(rate_limit) = self.teams.get(item.team_id).rate_limit {
             let now_us = self.header.clock.elapsed_us;
             self.team_rates.withdraw_leaf(item.team_id, rate_limit, now_us);

@@ -16,7 +16,7 @@ pub const ADMIN_TEAM_ID: TeamId = TeamId(0);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Teams {
-    /// Indexed by [`TeamId`]; a team is never removed.
+    /// Indexed by [`TeamId`]. A deleted team keeps only its name.
     teams: Arc<Vec<Team>>,
     ids_by_name: Arc<BTreeMap<CompactString, TeamId>>,
     /// Apart from `teams`, so that a binding copies nothing that a clone shares.
@@ -56,6 +56,17 @@ impl Teams {
     }
 
     pub fn find_team(&self, name: &str) -> Result<TeamId, Refusal> {
+        let team_id =
+            self.find_with_deleted(name).ok().filter(|team_id| !self.is_deleted(*team_id));
+        team_id.ok_or_else(|| Refusal::NotFound(format!("team {name:?}")))
+    }
+
+    pub fn is_deleted(&self, team_id: TeamId) -> bool {
+        self.get(team_id).suspension == Some(Suspension::Deleted)
+    }
+
+    /// Like [`Self::find_team`], and also finds a deleted team.
+    pub fn find_with_deleted(&self, name: &str) -> Result<TeamId, Refusal> {
         let team_id = self.ids_by_name.get(name).copied();
         team_id.ok_or_else(|| Refusal::NotFound(format!("team {name:?}")))
     }
@@ -67,7 +78,8 @@ impl Teams {
     ) -> impl Iterator<Item = TeamId> + use<'a> {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
         let teams = self.ids_by_name.range::<str, _>((start, Bound::Unbounded));
-        teams.map(|(_, team_id)| *team_id).filter(|team_id| *team_id != ADMIN_TEAM_ID)
+        let team_ids = teams.map(|(_, team_id)| *team_id);
+        team_ids.filter(|team_id| *team_id != ADMIN_TEAM_ID && !self.is_deleted(*team_id))
     }
 
     pub fn is_granted(&self, team_id: TeamId, key_index: KeyIndex) -> bool {

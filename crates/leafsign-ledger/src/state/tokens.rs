@@ -4,11 +4,14 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use leafsign_protocol::admin::TokenRole;
-use leafsign_protocol::{Refusal, TeamId, TokenHash};
+use leafsign_protocol::people::{PERSON_CLAIM, Person};
+use leafsign_protocol::{Attributes, Refusal, TeamId, TokenHash, format_token_id};
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::LedgerState;
+use super::check::{CheckFailure, ensure};
+use super::decision::access::{TokenCreation, TokenProfile};
 use super::decision::{KeyIndex, TokenLogin};
 use super::teams::ADMIN_TEAM_ID;
 
@@ -22,15 +25,21 @@ pub struct Tokens {
     /// `hashes_by_id` and `logins` depend on the order of the insertions.
     shared_ids: RedBlackTreeSetSync<u64>,
     hashes_by_id: RedBlackTreeMapSync<(TeamId, u64), TokenHash>,
-    /// By team and credential ID. It is empty unless OIDC is in use, so a lookup then costs nothing.
+    /// By team and credential ID, with the owner among the claims. It is empty unless tokens have
+    /// logins or owners, so a lookup then costs nothing.
     logins: RedBlackTreeMapSync<(TeamId, u64), Arc<TokenLogin>>,
     /// The count of each team's tokens that have a login and are not revoked.
     login_counts: RedBlackTreeMapSync<TeamId, usize>,
     /// The sum of `login_counts`.
     total_login_count: usize,
-    /// The tokens that expire and are not revoked, by their expiry.
+    /// The count of each team's tokens that no OIDC login has created, with the revoked ones.
+    static_counts: RedBlackTreeMapSync<TeamId, usize>,
+    /// By their expiry, the tokens that are removed some time after it.
     expiries: RedBlackTreeSetSync<(u64, TokenHash)>,
 }
+
+/// The encoding of [`Tokens`] before cluster version 5, which has no profiles.
+pub struct Version4Tokens(pub Tokens);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Token {
@@ -44,6 +53,9 @@ pub struct Token {
     /// snapshot can create it again.
     pub is_revoked: bool,
     pub login: Option<Arc<TokenLogin>>,
+    /// [`Tokens`] encodes it.
+    #[serde(skip)]
+    pub profile: Option<Arc<TokenProfile>>,
 }
 
 impl Token {
@@ -64,7 +76,31 @@ impl Token {
             expires_at_ms,
             is_revoked: false,
             login: None,
+            profile: None,
         }
+    }
+
+    pub fn find_owner(&self) -> Option<&Person> {
+        self.profile.as_ref()?.owner.as_ref()
+    }
+
+    /// Returns whether an OIDC login has created this token, or the admin token that has created it.
+    pub fn has_oidc_login(&self) -> bool {
+        self.login.as_ref().is_some_and(|login| !login.is_from_operator())
+    }
+
+    /// Returns the token's ID, and after a space the name of its owner if it has one.
+    pub fn format_actor(&self) -> String {
+        let id = format_token_id(self.credential_id);
+        self.find_owner().map_or(id.clone(), |owner| format!("{id} {}", owner.name))
+    }
+
+    /// Returns the login whose claims the token's bindings record.
+    fn create_recorded_login(&self) -> Option<Arc<TokenLogin>> {
+        let Some(owner) = self.find_owner() else { return self.login.clone() };
+        let mut login = self.login.as_deref().cloned().unwrap_or_default();
+        login.claims = login.claims.merge(&Attributes::from_iter([(PERSON_CLAIM, &owner.name)]));
+        Some(Arc::new(login))
     }
 
     pub fn get_default_role(team_id: TeamId) -> TokenRole {
@@ -74,7 +110,7 @@ impl Token {
     fn check_role(&self, roles: &[TokenRole], action: &str) -> Result<&Self, Refusal> {
         match self.role {
             role if roles.contains(&role) => Ok(self),
-            TokenRole::Signer => {
+            TokenRole::Signer | TokenRole::Maintainer => {
                 Err(Refusal::Forbidden("this request needs an admin token".into()))
             }
             role => Err(Refusal::Forbidden(format!(
@@ -155,6 +191,27 @@ impl Tokens {
         self.total_login_count
     }
 
+    pub fn count_static_tokens(&self, team_id: TeamId) -> usize {
+        self.static_counts.get(&team_id).copied().unwrap_or(0)
+    }
+
+    /// Returns how the audit log names `credential_id`, if a token has it.
+    pub(super) fn format_actor(&self, credential_id: u64) -> Option<String> {
+        Some(self.tokens[&self.list_with_id(credential_id).next()?].format_actor())
+    }
+
+    pub(super) fn revoke_role(&mut self, role: TokenRole) {
+        let tokens = self.tokens.iter().filter(|(_, token)| token.role == role);
+        Vec::from_iter(tokens.map(|(hash, _)| *hash)).iter().for_each(|hash| self.revoke(hash));
+    }
+
+    pub(super) fn remove_team(&mut self, team_id: TeamId) {
+        let tokens = self.list_with_revoked(team_id, None);
+        Vec::from_iter(tokens.map(|(hash, _)| *hash)).iter().for_each(|hash| self.remove(hash));
+        self.login_counts.remove_mut(&team_id);
+        self.static_counts.remove_mut(&team_id);
+    }
+
     pub(super) fn remove_logins(&mut self, team_id: TeamId, rule_name: &str) {
         let logins = self.logins.range((team_id, 0)..=(team_id, u64::MAX));
         let logins = logins.filter(|(_, login)| login.rule_name == rule_name);
@@ -165,15 +222,17 @@ impl Tokens {
     pub fn insert(&mut self, token_hash: TokenHash, token: Token) {
         self.remove(&token_hash);
         self.hashes_by_id.insert_mut((token.team_id, token.credential_id), token_hash);
-        if let Some(expires_at_ms) = token.expires_at_ms.filter(|_| !token.is_revoked) {
+        // A job may revoke its login when it ends, and that must not grow the state.
+        let is_removable = !token.is_revoked || token.has_oidc_login();
+        if let Some(expires_at_ms) = token.expires_at_ms.filter(|_| is_removable) {
             self.expiries.insert_mut((expires_at_ms, token_hash));
         }
-        if let Some(login) = &token.login {
-            self.logins.insert_mut((token.team_id, token.credential_id), login.clone());
+        if let Some(login) = token.create_recorded_login() {
+            self.logins.insert_mut((token.team_id, token.credential_id), login);
         }
         self.ids.insert_mut((token.credential_id, token_hash));
         self.update_shared_ids(token.credential_id);
-        self.update_login_counts(&token, |count| count + 1);
+        self.update_counts(&token, |count| count + 1);
         self.tokens.insert_mut(token_hash, token);
     }
 
@@ -189,7 +248,7 @@ impl Tokens {
             self.logins.remove_mut(&(token.team_id, token.credential_id));
             self.ids.remove_mut(&(token.credential_id, *token_hash));
             self.update_shared_ids(token.credential_id);
-            self.update_login_counts(&token, |count| count - 1);
+            self.update_counts(&token, |count| count - 1);
             self.expiries.remove_mut(&(token.expires_at_ms.unwrap_or_default(), *token_hash));
             self.tokens.remove_mut(token_hash);
         }
@@ -203,7 +262,11 @@ impl Tokens {
         }
     }
 
-    fn update_login_counts(&mut self, token: &Token, update: fn(usize) -> usize) {
+    fn update_counts(&mut self, token: &Token, update: fn(usize) -> usize) {
+        if !token.has_oidc_login() {
+            let count = update(self.count_static_tokens(token.team_id));
+            self.static_counts.insert_mut(token.team_id, count);
+        }
         if token.login.is_some() && !token.is_revoked {
             self.login_counts.insert_mut(token.team_id, update(self.count_logins(token.team_id)));
             self.total_login_count = update(self.total_login_count);
@@ -213,21 +276,64 @@ impl Tokens {
 
 impl Serialize for Tokens {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.tokens.iter())
+        serializer
+            .collect_seq(self.tokens.iter().map(|(hash, token)| (hash, token, &token.profile)))
     }
 }
 
 impl<'de> Deserialize<'de> for Tokens {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut tokens = Self::default();
-        for (token_hash, token) in Vec::deserialize(deserializer)? {
-            tokens.insert(token_hash, token);
+        for (token_hash, token, profile) in Vec::<(_, Token, _)>::deserialize(deserializer)? {
+            tokens.insert(token_hash, Token { profile, ..token });
         }
         Ok(tokens)
     }
 }
 
+impl Serialize for Version4Tokens {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.tokens.iter())
+    }
+}
+
+impl<'de> Deserialize<'de> for Version4Tokens {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut tokens = Tokens::default();
+        for (token_hash, token) in Vec::deserialize(deserializer)? {
+            tokens.insert(token_hash, token);
+        }
+        Ok(Self(tokens))
+    }
+}
+
 impl LedgerState {
+    pub(super) fn create_token(&mut self, creation: TokenCreation) -> Result<(), CheckFailure> {
+        let TokenCreation { token_hash, team_id, expires_at_ms, role, login, profile } = creation;
+        ensure(self.teams.contains(team_id), CheckFailure::UnknownSubject)?;
+        ensure(self.tokens.get(&token_hash).is_none(), CheckFailure::DuplicateSubject)?;
+        let token = Token {
+            role,
+            login: login.map(Arc::new),
+            profile: (profile != TokenProfile::default()).then(|| Arc::new(profile)),
+            ..Token::new(&token_hash, team_id, self.header.clock.wall_time_ms, expires_at_ms)
+        };
+        let is_valid = role != TokenRole::Approver || self.is_approver_source(&token);
+        ensure(is_valid, CheckFailure::ForbiddenByControls)?;
+        self.contexts.remove_credential(token.credential_id);
+        self.tokens.insert(token_hash, token);
+        Ok(())
+    }
+
+    /// Returns whether the operator, or a rule for the approvers of its team, has issued `token`.
+    fn is_approver_source(&self, token: &Token) -> bool {
+        token.login.as_ref().is_some_and(|login| {
+            let rule = self.login_rules.get(&login.rule_name).filter(|it| it.admits_approvers());
+            login.is_from_operator()
+                || rule.is_some_and(|rule| rule.team == self.teams.get(token.team_id).name)
+        })
+    }
+
     /// Returns a valid token of an active team.
     ///
     /// The lookup compares SHA-256 hashes, so its timing reveals nothing about any token's text.
@@ -259,12 +365,34 @@ impl LedgerState {
 
     /// Returns a token that may read everything.
     pub fn authenticate_auditor(&self, token_hash: &TokenHash) -> Result<&Token, Refusal> {
-        let roles = [TokenRole::Admin, TokenRole::Manager, TokenRole::Auditor];
-        self.authenticate(token_hash)?.check_role(&roles, "read this")
+        match self.authenticate(token_hash)? {
+            token if token.team_id == ADMIN_TEAM_ID => Ok(token),
+            token => token.check_role(&[], "read this"),
+        }
+    }
+
+    /// Returns a token that may create and revoke the tokens of `team`.
+    pub fn authenticate_maintainer(
+        &self,
+        token_hash: &TokenHash,
+        team: &str,
+    ) -> Result<&Token, Refusal> {
+        match self.authenticate(token_hash)? {
+            token if self.teams.get(token.team_id).name != team => {
+                self.authenticate_admin(token_hash)
+            }
+            token if token.role == TokenRole::Maintainer => Ok(token),
+            token if token.team_id == ADMIN_TEAM_ID => self.authenticate_admin(token_hash),
+            _ => Err(Refusal::Forbidden(
+                "this request needs an admin token, or one of this team with the role maintainer"
+                    .into(),
+            )),
+        }
     }
 
     pub fn authenticate_signer(&self, token_hash: &TokenHash) -> Result<&Token, Refusal> {
-        self.authenticate(token_hash)?.check_role(&[TokenRole::Signer, TokenRole::Admin], "sign")
+        self.authenticate(token_hash)?
+            .check_role(&[TokenRole::Signer, TokenRole::Maintainer, TokenRole::Admin], "sign")
     }
 
     pub fn find_granted_key(&self, team_id: TeamId, name: &str) -> Result<KeyIndex, Refusal> {

@@ -3,10 +3,11 @@
 //! A read first passes through the log as a barrier, and its snapshot is taken after that entry. So
 //! it is linearizable, and costs the applier nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
+use leafsign_protocol::admin::approvals::ApprovalId;
 use leafsign_protocol::admin::{
     AdminReply, AdminRequest, KeyPage, KeyState, KeyStatus, Page, PageRequest, TeamStatus,
     TokenStatus,
@@ -15,15 +16,17 @@ use leafsign_protocol::audit::CredentialId;
 use leafsign_protocol::limits::MAX_PAGE_ITEM_COUNT;
 use leafsign_protocol::login::Login;
 use leafsign_protocol::operator::{OperatorReply, ReplicaStatus};
+use leafsign_protocol::people::IdentityProvider;
 use leafsign_protocol::signer::{
     Outcome, Readiness, ReplicaFrame, ReplicaMessage, TaggedMark, TokenOwner,
 };
 use leafsign_protocol::{Appended, Refusal, TeamId, TokenHash, encode, format_token_id};
 
 use super::applier::Applier;
+use super::describe_approvals::{LISTED_MESSAGE_COUNT, describe_approval};
 use super::jobs::{Job, JobOutput, JobQueueKind, Metrics, StatusRecipient, Waiter};
 use super::snapshot::Snapshot;
-use crate::state::{KeyIndex, Token};
+use crate::state::{Approval, KeyIndex, Token};
 use crate::storage::StorageError;
 
 const HOUR_MS: u64 = 3_600_000;
@@ -64,9 +67,10 @@ impl Job {
                 AdminRequest::LogIn(login) => &login.token_hash,
                 _ => token_hash,
             });
-            let token_owner = Appended(
-                token.map(|token| TokenOwner { team_id: token.team_id, role: token.role }),
-            );
+            let token_owner = Appended(token.map(|&Token { team_id, role, .. }| TokenOwner {
+                team_id,
+                role: if has_wire_version_5 { role.convert_to_wire_version_5() } else { role },
+            }));
             let mut result = match query.request {
                 AdminRequest::SearchAudit(search) => {
                     match snapshot.search_audit(&context.get_archive(), token_hash, &search) {
@@ -192,6 +196,13 @@ impl Snapshot {
             prebuilt_leaves: key.get_prebuilt_leaves(header.clock.wall_time_ms),
             prebuilt_leaves_fixed: key.demand.fixed_prebuilt_leaves.is_some(),
             peak_leaves_per_second: key.get_peaks(header.clock.wall_time_ms).leaves_per_second,
+            required_approvals: key.find_quorum().map_or(0, |quorum| quorum.count),
+            approver_team: (key.find_quorum().and_then(|quorum| quorum.approver_team))
+                .map(|team_id| self.state.teams.get(team_id).name.to_string()),
+            retires_at_ms: key.find_retirement_due_us().map(|due_us| {
+                header.clock.wall_time_ms + due_us.saturating_sub(header.clock.elapsed_us) / 1000
+            }),
+            retired: key.is_retired(),
         }
     }
 
@@ -202,7 +213,7 @@ impl Snapshot {
         request: AdminRequest,
     ) -> Result<AdminReply, Refusal> {
         let state = &self.state;
-        let get_team_id = || state.authenticate(token_hash).map(|token| token.team_id);
+        let authenticate = || state.authenticate(token_hash);
         let find_team_as_admin =
             |name| state.authenticate_auditor(token_hash).and_then(|_| state.teams.find_team(name));
         let describe_key = |key_index| AdminReply::Key(Box::new(self.describe_key(key_index)));
@@ -216,30 +227,43 @@ impl Snapshot {
                 .map(|token| AdminReply::Token(self.describe_token(token)))
                 .ok_or_else(|| Refusal::NotFound("the token".into()))
         };
+        let describe_whole_approval = |token, approval: &Approval| {
+            AdminReply::Approval(Box::new(describe_approval(state, token, approval, usize::MAX)))
+        };
         Ok(match request {
-            AdminRequest::GetKey { name } => {
-                describe_key(state.find_granted_key(get_team_id()?, &name)?)
+            AdminRequest::GetKey { name } => match (authenticate()?, state.find_key(&name)?) {
+                (token, index) if token.is_approver_of(state.get_key(index)) => describe_key(index),
+                (token, _) => describe_key(state.find_granted_key(token.team_id, &name)?),
+            },
+            AdminRequest::ListKeys { after, limit } => {
+                self.list_keys(authenticate()?, after, limit)
             }
-            AdminRequest::ListKeys { after, limit } => self.list_keys(get_team_id()?, after, limit),
             AdminRequest::SearchAudit(_) => unreachable!("`search_audit` answers a search"),
-            AdminRequest::GetTeam { name } => describe_team(find_team_as_admin(&name)?),
+            AdminRequest::GetTeam { name } => match authenticate()?.team_id {
+                team_id if state.teams.get(team_id).name == name => describe_team(team_id),
+                _ => describe_team(find_team_as_admin(&name)?),
+            },
             AdminRequest::ListTeams { page: Appended(page) } => {
                 state.authenticate_auditor(token_hash)?;
                 let (after, limit) = split_page_request(page);
                 describe_teams(&mut state.teams.list_user_teams(after.as_deref()), limit)?
             }
             AdminRequest::ListTokens { team, page: Appended(page) } => {
+                if state.authenticate_auditor(token_hash).is_err() {
+                    state.authenticate_maintainer(token_hash, &team)?;
+                }
                 let (team_id, (after, limit)) =
-                    (find_team_as_admin(&team)?, split_page_request(page));
+                    (state.teams.find_team(&team)?, split_page_request(page));
                 let after = after.as_deref().map(CredentialId::parse).transpose()?;
                 let tokens = state.tokens.list_for_team(team_id, after.map(|id| id.0));
                 let tokens = tokens.map(|(_, token)| self.describe_token(token));
                 AdminReply::Tokens(collect_page(tokens, limit, |token| &token.id)?)
             }
             AdminRequest::CreateKey(spec) => describe_key(state.find_key(&spec.name)?),
-            AdminRequest::SetKeyFrozen { name, .. } | AdminRequest::UpdateKey { name, .. } => {
-                describe_key(state.find_key(&name)?)
-            }
+            AdminRequest::SetKeyFrozen { name, .. }
+            | AdminRequest::UpdateKey { name, .. }
+            | AdminRequest::RetireKey { name, .. }
+            | AdminRequest::CancelRetirement { name } => describe_key(state.find_key(&name)?),
             AdminRequest::CreateTeam(spec) => describe_team(state.teams.find_team(&spec.name)?),
             AdminRequest::UpdateTeam { name, .. } => describe_team(state.teams.find_team(&name)?),
             AdminRequest::SetTeamSuspended { name: Some(name), .. } => {
@@ -258,7 +282,44 @@ impl Snapshot {
                 let rule = state.login_rules.values().find(|rule| rule.issuer == issuer);
                 rule.map(|_| AdminReply::LoginRules(Vec::new())).ok_or(Refusal::Unauthenticated)?
             }
+            AdminRequest::DeleteTeam { .. } => describe_teams(&mut std::iter::empty(), None)?,
+            AdminRequest::ListIdentityProviders => {
+                let rules = state.login_rules.values().filter(|rule| rule.role.is_some());
+                let providers = BTreeSet::from_iter(rules.map(|rule| IdentityProvider {
+                    issuer: rule.issuer.clone(),
+                    client_id: rule.audience.clone(),
+                }));
+                AdminReply::IdentityProviders(providers.into_iter().collect())
+            }
+            AdminRequest::RequestApproval(spec) => {
+                let (token, subject) = (authenticate()?, state.create_subject(&spec)?);
+                let quorum = state.get_key(state.find_key(&spec.key)?).find_quorum();
+                let approval = state.find_own_approval(token, &subject, quorum);
+                describe_whole_approval(token, approval.ok_or(Refusal::OperationExpired)?)
+            }
+            AdminRequest::GetApproval(id)
+            | AdminRequest::Approve(id)
+            | AdminRequest::Reject(id) => {
+                let token = authenticate()?;
+                describe_whole_approval(token, state.find_approval(token, id)?)
+            }
+            AdminRequest::ListApprovals { state: selected_state, page } => {
+                let (token, (after, limit)) = (authenticate()?, split_page_request(Some(page)));
+                let after = after.as_deref().map(ApprovalId::parse).transpose()?;
+                let approvals = state.controls.approvals.list_approvals(after).filter(|approval| {
+                    token.can_read_approval(approval)
+                        && selected_state
+                            .is_none_or(|it| it == approval.get_state(state.get_approval_time()))
+                });
+                let statuses =
+                    approvals.map(|it| describe_approval(state, token, it, LISTED_MESSAGE_COUNT));
+                AdminReply::Approvals(collect_page(statuses, limit, |status| &status.id)?)
+            }
+            AdminRequest::GetOwnToken => describe_token(Some(authenticate()?))?,
+            AdminRequest::RevokeOwnToken => describe_token(state.tokens.get(token_hash))?,
             AdminRequest::CreateToken { token_hash, .. }
+            | AdminRequest::CreateLabeledToken { token_hash, .. }
+            | AdminRequest::RotateOwnToken { token_hash }
             | AdminRequest::LogIn(Login { token_hash, .. }) => {
                 describe_token(state.tokens.get(&token_hash))?
             }
@@ -268,11 +329,13 @@ impl Snapshot {
         })
     }
 
-    fn list_keys(&self, team_id: TeamId, after: Option<String>, limit: u32) -> AdminReply {
+    fn list_keys(&self, token: &Token, after: Option<String>, limit: u32) -> AdminReply {
         let start = after.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
         let indexes = self.state.key_names.list_values_from(start).copied();
-        let mut indexes =
-            indexes.filter(|key_index| self.state.teams.is_granted(team_id, *key_index));
+        let mut indexes = indexes.filter(|key_index| {
+            self.state.teams.is_granted(token.team_id, *key_index)
+                || token.is_approver_of(self.state.get_key(*key_index))
+        });
         let page = indexes.by_ref().take(limit.clamp(1, MAX_PAGE_ITEM_COUNT) as usize);
         let keys: Vec<_> = page.map(|key_index| self.describe_key(key_index)).collect();
         let next = indexes.next().and(keys.last()).map(|status| status.name.clone());
@@ -291,6 +354,10 @@ impl Snapshot {
             let key = self.state.get_key(*index);
             key.grant_quotas.get(&team_id).map(|quota| (key.identity.name.to_string(), *quota))
         });
+        let claims = team.granted_keys.iter().filter_map(|(index, ())| {
+            let key = self.state.get_key(*index);
+            Some((key.identity.name.to_string(), key.find_grant_claims(team_id)?.clone()))
+        });
         TeamStatus {
             name: team.name.to_string(),
             keys,
@@ -299,6 +366,7 @@ impl Snapshot {
             leaf_quota: team.leaf_quota,
             spent: self.state.teams.get_spent(team_id),
             grant_quotas: quotas.collect(),
+            grant_claims: claims.collect(),
         }
     }
 
@@ -310,6 +378,8 @@ impl Snapshot {
             expires_at_ms: token.expires_at_ms,
             role: token.role,
             login_rule: token.login.as_ref().map(|login| login.rule_name.clone()),
+            label: token.profile.as_ref().and_then(|profile| profile.label.clone()),
+            owner: token.find_owner().map(|owner| owner.name.clone()),
         }
     }
 

@@ -15,6 +15,7 @@ mod checkpoints;
 mod computed_summaries;
 mod copies;
 mod describe;
+mod describe_approvals;
 mod jobs;
 mod log_writer;
 mod prefix;

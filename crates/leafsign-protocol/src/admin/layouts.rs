@@ -14,7 +14,8 @@ use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::DeviceProfile;
-use crate::admin::{KeySpec, KeyStatus, KeyUpdate};
+use crate::admin::{KeySpec, KeyStatus, KeyUpdate, TeamStatus, TeamUpdate, TokenStatus};
+use crate::login::{Login, LoginRule};
 
 /// The first field of a struct, which has a spare encoding for the marker.
 trait FirstField: Sized {
@@ -34,6 +35,21 @@ impl FirstField for String {
         match read_element::<Vec<u8>, A>(fields)? {
             bytes if bytes == Self::MARKER => Ok(None),
             bytes => Self::from_utf8(bytes).map(Some).map_err(de::Error::custom),
+        }
+    }
+}
+
+impl FirstField for Vec<String> {
+    type Marker = &'static [&'static [u8]];
+    const MARKER: Self::Marker = &[String::MARKER];
+
+    fn read_field<'de, A: SeqAccess<'de>>(fields: &mut A) -> Result<Option<Self>, A::Error> {
+        match read_element::<Vec<Vec<u8>>, A>(fields)? {
+            texts if texts == Self::MARKER => Ok(None),
+            texts => {
+                let texts = texts.into_iter().map(String::from_utf8);
+                texts.collect::<Result<_, _>>().map(Some).map_err(de::Error::custom)
+            }
         }
     }
 }
@@ -128,15 +144,26 @@ macro_rules! define_layout {
 }
 
 define_layout!(KeySpec { name: String, params, max_rate, profile, held_leaves } added { recovery_leaves, import, prebuilt_leaves });
-define_layout!(KeyUpdate { profile: Option<DeviceProfile>, held_leaves } added { max_rate, prebuilt_leaves, reset_prebuilt_leaves });
+define_layout!(KeyUpdate { profile: Option<DeviceProfile>, held_leaves } added {
+    max_rate, prebuilt_leaves, reset_prebuilt_leaves, required_approvals, approver_team
+});
 define_layout!(KeyStatus {
     name: String, params, hash, state, max_rate, burst, capacity, spent, skipped, leased, remaining,
     skipped_by_restore, skipped_by_faulty_tree, reserved, reuse_suspected, public_key, ready,
     built_leaves, tree_waits, recent_leaves_per_hour, exhaustion_forecast_ms, backed_up,
     hour_old_restore_cost, created_at_ms, profile, held_leaves
 } added {
-    recovery_leaves, skipped_by_import, prebuilt_leaves, prebuilt_leaves_fixed, peak_leaves_per_second
+    recovery_leaves, skipped_by_import, prebuilt_leaves, prebuilt_leaves_fixed, peak_leaves_per_second,
+    required_approvals, approver_team, retires_at_ms, retired
 });
+define_layout!(TeamUpdate {
+    grant_keys: Vec<String>, revoke_keys, rate_limit, leaf_quota, remove_rate_limit, remove_leaf_quota,
+    grant_quotas, remove_grant_quotas
+} added { grant_claims });
+define_layout!(TeamStatus { name: String, keys, suspended, rate_limit, leaf_quota, spent, grant_quotas } added { grant_claims });
+define_layout!(TokenStatus { id: String, team, created_at_ms, expires_at_ms, role, login_rule } added { label, owner });
+define_layout!(LoginRule { name: String, team, issuer, audience, claims } added { role });
+define_layout!(Login { audiences: Vec<String>, claims, team, token_hash } added { role });
 
 #[cfg(test)]
 mod tests {
@@ -155,6 +182,17 @@ mod tests {
             let updates = vec![new.clone(), old, new];
             assert_eq!(decode::<Vec<KeyUpdate>>(&encode(&updates)).unwrap(), updates);
         }
+    }
+
+    #[test]
+    fn encodes_a_login_in_the_old_layout_unless_it_has_a_role() {
+        let fields = (vec!["\u{ff}"], crate::Attributes::default(), Some("team"), [7u8; 32]);
+        let old: Login = decode(&encode(&fields)).unwrap();
+        assert_eq!((encode(&old), old.role), (encode(&fields), None));
+        let new = Login { role: Some(crate::admin::TokenRole::Approver), ..old.clone() };
+        assert!(decode::<Vec<String>>(&encode(&new)).is_err());
+        let logins = vec![new.clone(), old, new];
+        assert_eq!(decode::<Vec<Login>>(&encode(&logins)).unwrap(), logins);
     }
 
     #[test]

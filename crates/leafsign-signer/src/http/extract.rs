@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
+use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, Version};
+use axum::http::{HeaderMap, HeaderValue, Version};
 use leafsign_protocol::admin::{AdminReply, AdminRequest, TokenRole};
 use leafsign_protocol::http::{Problem, UNKNOWN_SCHEME_DETAIL, decode_secret};
 use leafsign_protocol::operation::CallIdentity;
@@ -51,6 +52,9 @@ pub(super) struct Caller {
 
 /// A [`Caller`] that a sealed ledger does not refuse at once.
 pub(super) struct SealTolerantCaller(pub Caller);
+
+/// A [`Caller`] of a route that needs no token. All of them count as one client.
+pub(super) struct AnonymousCaller(pub Caller);
 
 pub(super) struct Path<T>(pub T);
 
@@ -103,7 +107,7 @@ impl Caller {
     /// A replica forwards a change to the leader whole, so a long one needs a role that may make it.
     pub async fn request_admin(&self, request: AdminRequest) -> ApiResult<AdminReply> {
         if request.is_change()
-            && !matches!(request, AdminRequest::LogIn(_))
+            && !matches!(request, AdminRequest::LogIn(_) | AdminRequest::RequestApproval(_))
             && !matches!(self.find_role(), Some(TokenRole::Admin | TokenRole::Manager))
             && encode(&request).len() > MAX_UNCHECKED_CHANGE_BYTES
         {
@@ -144,8 +148,11 @@ impl Caller {
     /// Has the ledger confirm that the token's role may change keys, teams and tokens.
     pub async fn check_change_role(&self) -> ApiResult<()> {
         self.submit_request(AdminRequest::GetTeam { name: ADMIN_TEAM.into() }).await?;
-        if self.find_role() == Some(TokenRole::Auditor) {
-            let detail = "a token with the role auditor cannot change anything; the change was not submitted";
+        if let Some(role @ (TokenRole::Auditor | TokenRole::Approver)) = self.find_role() {
+            let detail = format!(
+                "a token with the role {} cannot change anything; the change was not submitted",
+                role.as_str()
+            );
             return Err(Problem::new(ErrorCode::Forbidden, detail).into());
         }
         Ok(())
@@ -197,6 +204,15 @@ impl FromRequestParts<Arc<Api>> for SealTolerantCaller {
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> ApiResult<Self> {
         Caller::from_parts(parts, api, true).map(Self)
+    }
+}
+
+impl FromRequestParts<Arc<Api>> for AnonymousCaller {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> ApiResult<Self> {
+        parts.headers.insert(AUTHORIZATION, HeaderValue::from_static("Bearer anonymous"));
+        Caller::from_parts(parts, api, false).map(Self)
     }
 }
 

@@ -9,7 +9,7 @@ use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
 use jsonwebtoken::{AlgorithmFamily, DecodingKey, Header, Validation};
 use leafsign_protocol::http::Problem;
-use leafsign_protocol::login::CLOCK_TOLERANCE_SECONDS;
+use leafsign_protocol::login::{ARRAY_SUFFIX, CLOCK_TOLERANCE_SECONDS};
 use leafsign_protocol::{Attributes, ErrorCode};
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -130,13 +130,18 @@ impl VerifiedToken {
             Some(Value::Array(audiences)) => audiences.iter().collect(),
             audience => Vec::from_iter(audience),
         };
-        let scalars = claims.iter().filter_map(|(name, value)| match value {
-            Value::String(text) => Some((name, text.clone())),
-            Value::Number(_) | Value::Bool(_) => Some((name, value.to_string())),
+        let pairs = claims.iter().filter_map(|(name, value)| match value {
+            Value::String(text) => Some((name.clone(), text.clone())),
+            Value::Number(_) | Value::Bool(_) => Some((name.clone(), value.to_string())),
+            Value::Array(values) if name != "aud" => {
+                let texts = values.iter().filter_map(Value::as_str);
+                let lines = Vec::from_iter(texts.filter(|text| !text.contains(char::is_control)));
+                Some((format!("{name}{ARRAY_SUFFIX}"), lines.join("\n")))
+            }
             _ => None,
         });
         let audiences = audiences.into_iter().filter_map(Value::as_str).map(String::from).collect();
-        Self { audiences, claims: scalars.collect() }
+        Self { audiences, claims: pairs.collect() }
     }
 }
 

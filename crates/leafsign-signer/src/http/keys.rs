@@ -12,10 +12,13 @@ use leafsign_formats::{PublicKeyFormat, encode_public_key};
 use leafsign_protocol::DeviceProfile;
 use leafsign_protocol::ErrorCode;
 use leafsign_protocol::admin::{
-    AdminReply, AdminRequest, KeyPage, KeySpec, KeyState, KeyStatus, KeyUpdate, PublicKeyInfo,
+    AdminReply, AdminRequest, DEFAULT_RETIREMENT_SECONDS, KeyPage, KeySpec, KeyState, KeyStatus,
+    KeyUpdate, PublicKeyInfo,
 };
 use leafsign_protocol::audit::{AuditPage, AuditQuery};
-use leafsign_protocol::http::{ACCEPT_GAPS_HEADER, CreateKeyBody, KEY_PROFILE_HEADER};
+use leafsign_protocol::http::{
+    ACCEPT_GAPS_HEADER, CreateKeyBody, KEY_PROFILE_HEADER, RetireKeyBody,
+};
 use leafsign_protocol::key_import::ImportKeyBody;
 use leafsign_protocol::limits::{MAX_AUDIT_PAGE_ITEM_COUNT, MAX_PAGE_ITEM_COUNT, check_name};
 use serde::Deserialize;
@@ -42,6 +45,8 @@ pub(super) fn create_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(get_public_key))
         .routes(routes!(freeze_key))
         .routes(routes!(unfreeze_key))
+        .routes(routes!(retire_key))
+        .routes(routes!(cancel_retirement))
         .routes(routes!(search_audit))
 }
 
@@ -233,6 +238,38 @@ async fn unfreeze_key(
 ) -> ApiResult<Json<KeyStatus>> {
     receive_json::<NoFields>(&mut caller, body).await?;
     Ok(Json(*call_ledger!(caller, AdminRequest::SetKeyFrozen { name, is_frozen: false }, Key)))
+}
+
+/// Freeze a key, and retire it for good after a waiting period (admin)
+#[utoipa::path(
+    post, path = "/v1/keys/{key}/retire", tag = "keys", params(("key" = String, Path)),
+    request_body = Option<RetireKeyBody>,
+    responses((status = OK, description = "The key", body = KeyStatus), ApiError)
+)]
+async fn retire_key(
+    mut caller: Caller,
+    Path(name): Path<String>,
+    _: Query<NoFields>,
+    body: Body,
+) -> ApiResult<Json<KeyStatus>> {
+    let RetireKeyBody { after_seconds } = receive_json(&mut caller, body).await?;
+    let after_seconds = after_seconds.unwrap_or(DEFAULT_RETIREMENT_SECONDS);
+    Ok(Json(*call_ledger!(caller, AdminRequest::RetireKey { name, after_seconds }, Key)))
+}
+
+/// Cancel a retirement within its waiting period; the key stays frozen (admin)
+#[utoipa::path(
+    post, path = "/v1/keys/{key}/cancel-retirement", tag = "keys", params(("key" = String, Path)),
+    responses((status = OK, description = "The key", body = KeyStatus), ApiError)
+)]
+async fn cancel_retirement(
+    mut caller: Caller,
+    Path(name): Path<String>,
+    _: Query<NoFields>,
+    body: Body,
+) -> ApiResult<Json<KeyStatus>> {
+    receive_json::<NoFields>(&mut caller, body).await?;
+    Ok(Json(*call_ledger!(caller, AdminRequest::CancelRetirement { name }, Key)))
 }
 
 /// Search the audit log

@@ -11,13 +11,14 @@ use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::http::{LoginBody, LoginRuleList, NewToken};
 use leafsign_protocol::limits::check_name;
 use leafsign_protocol::login::{Login, LoginRule};
+use leafsign_protocol::people::IdentityProviderList;
 use leafsign_protocol::{ErrorCode, TokenHash};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::api::Api;
 use super::body::receive_json;
-use super::extract::{Caller, NoFields, Path, Query, call_ledger};
+use super::extract::{AnonymousCaller, Caller, NoFields, Path, Query, call_ledger};
 use super::headers::find_bearer_token;
 use super::id_tokens::{UnverifiedToken, VerifiedToken, refuse_token};
 use super::problem::{ApiError, ApiResult};
@@ -29,6 +30,7 @@ const VERIFICATION_COST: usize = 5000;
 pub(super) fn create_routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
         .routes(routes!(log_in))
+        .routes(routes!(list_identity_providers))
         .routes(routes!(create_login_rule, list_login_rules))
         .routes(routes!(delete_login_rule))
 }
@@ -47,19 +49,32 @@ async fn log_in(
     body: Body,
 ) -> ApiResult<impl IntoResponse> {
     let id_token = UnverifiedToken::parse(find_bearer_token(&headers).unwrap_or_default())?;
-    let LoginBody { team, secret } = receive_json(&mut caller, body).await?;
+    let LoginBody { team, secret, role } = receive_json(&mut caller, body).await?;
     team.as_deref().map(|team| check_name("team", team)).transpose()?;
     let token = caller.choose_token(secret.as_deref(), &("login", &team))?;
     // Strangers can get any number of ID tokens, so all checks of them count as one client.
     caller.token_hash = TokenHash::default();
     let VerifiedToken { audiences, claims } = verify_id_token(&caller, &id_token).await?;
-    let login = Login { audiences, claims, team, token_hash: TokenHash::from_token(&token) };
+    let login = Login { audiences, claims, team, token_hash: TokenHash::from_token(&token), role };
     // The ledger ignores the caller's token in a login, and its reply names the team. So a subject's
     // logins count toward their connection until one succeeds, and then toward its team.
     caller.token_hash = login.hash_subject();
     let status = call_ledger!(caller, AdminRequest::LogIn(login), Token);
     let token = NewToken { id: status.id, token, expires_at_ms: status.expires_at_ms };
     Ok((StatusCode::CREATED, [(CACHE_CONTROL, "no-store")], Json(token)))
+}
+
+/// List the providers at which people log in
+#[utoipa::path(
+    get, path = "/v1/login/providers", tag = "login", security(()),
+    responses((status = OK, description = "Those of the login rules with a role", body = IdentityProviderList), ApiError)
+)]
+async fn list_identity_providers(
+    AnonymousCaller(caller): AnonymousCaller,
+    _: Query<NoFields>,
+) -> ApiResult<Json<IdentityProviderList>> {
+    let providers = call_ledger!(caller, AdminRequest::ListIdentityProviders, IdentityProviders);
+    Ok(Json(IdentityProviderList { providers }))
 }
 
 /// Let the holders of matching ID tokens log in to a team (admin)

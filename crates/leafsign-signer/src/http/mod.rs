@@ -3,6 +3,7 @@
 
 mod account;
 mod api;
+mod approvals;
 mod body;
 mod budgets;
 mod connection;
@@ -17,6 +18,7 @@ mod linger;
 mod listener;
 mod login;
 mod openapi;
+mod own_token;
 mod pages;
 mod problem;
 mod refusals;

@@ -19,7 +19,7 @@ use utoipa_axum::routes;
 
 use super::api::Api;
 use super::problem::{ApiError, ApiResult};
-use super::{keys, login, openapi, signatures, teams};
+use super::{approvals, keys, login, openapi, own_token, signatures, teams};
 use crate::core::{Core, create_unavailable_problem};
 
 #[derive(OpenApi)]
@@ -31,8 +31,11 @@ use crate::core::{Core, create_unavailable_problem};
 struct ApiDocument;
 
 pub(super) fn create_router(api: Arc<Api>) -> Router {
-    let mut admin_routes =
-        keys::create_routes().merge(teams::create_routes()).merge(login::create_routes());
+    let mut admin_routes = keys::create_routes()
+        .merge(teams::create_routes())
+        .merge(login::create_routes())
+        .merge(own_token::create_routes())
+        .merge(approvals::create_routes());
     openapi::declare_operation_header(&mut admin_routes.get_openapi_mut().paths);
     let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
         .merge(signatures::create_routes())

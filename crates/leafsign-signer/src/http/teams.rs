@@ -1,4 +1,5 @@
-//! The routes for teams and their tokens. All of them need an admin token.
+//! The routes for teams and their tokens. A team reads its own status, and its maintainers manage its
+//! tokens. Everything else needs an admin token.
 
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use leafsign_protocol::admin::{
     AdminRequest, Page, PageRequest, TeamSpec, TeamStatus, TeamUpdate, TokenStatus,
 };
 use leafsign_protocol::http::{CreateTokenBody, NewToken, TeamList, TokenList};
+use leafsign_protocol::people::check_display_name;
 use leafsign_protocol::{Appended, TokenHash};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -24,7 +26,7 @@ use super::problem::{ApiError, ApiResult};
 pub(super) fn create_routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
         .routes(routes!(create_team, list_teams))
-        .routes(routes!(get_team, update_team))
+        .routes(routes!(get_team, update_team, delete_team))
         .routes(routes!(suspend_team))
         .routes(routes!(resume_team))
         .routes(routes!(suspend_all_teams))
@@ -87,6 +89,24 @@ async fn update_team(
 ) -> ApiResult<Json<TeamStatus>> {
     let update = receive_json(&mut caller, body).await?;
     Ok(Json(call_ledger!(caller, AdminRequest::UpdateTeam { name, update }, Team)))
+}
+
+/// Delete a team, with its tokens, grants and login rules
+///
+/// The audit log keeps its records, so its name stays taken.
+#[utoipa::path(
+    delete, path = "/v1/teams/{team}", tag = "teams", params(("team" = String, Path)),
+    responses((status = NO_CONTENT, description = "Deleted"), ApiError)
+)]
+async fn delete_team(
+    mut caller: Caller,
+    Path(name): Path<String>,
+    _: Query<NoFields>,
+    body: Body,
+) -> ApiResult<StatusCode> {
+    receive_json::<NoFields>(&mut caller, body).await?;
+    fetch_teams(&caller, AdminRequest::DeleteTeam { name }).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Stop a team from signing
@@ -164,11 +184,14 @@ async fn create_token(
     let token =
         caller.choose_token(body.secret.as_deref(), &("token", &team, role, expires_in_seconds))?;
     let token_hash = TokenHash::from_token(&token);
-    let status = call_ledger!(
-        caller,
-        AdminRequest::CreateToken { team, token_hash, expires_in_seconds, role },
-        Token
-    );
+    let request = match body.label {
+        None => AdminRequest::CreateToken { team, token_hash, expires_in_seconds, role },
+        Some(label) => {
+            check_display_name("label", &label)?;
+            AdminRequest::CreateLabeledToken { team, token_hash, expires_in_seconds, role, label }
+        }
+    };
+    let status = call_ledger!(caller, request, Token);
     let token = NewToken { id: status.id, token, expires_at_ms: status.expires_at_ms };
     Ok((StatusCode::CREATED, [(CACHE_CONTROL, "no-store")], Json(token)))
 }

@@ -45,7 +45,7 @@ fn separates_the_logins_of_projects_but_not_of_their_jobs() {
         let run_id = job_index.to_string();
         let claims = [("sub", "job"), ("repository", repository), ("run_id", run_id.as_str())];
         let (claims, token_hash) = (claims.into_iter().collect(), TokenHash([job_index; 32]));
-        Login { audiences: Vec::new(), claims, team: None, token_hash }.hash_subject()
+        Login { audiences: Vec::new(), claims, team: None, token_hash, role: None }.hash_subject()
     };
     assert_eq!(hash_subject("acme/boot", 1), hash_subject("acme/boot", 2));
     assert_ne!(hash_subject("acme/boot", 1), hash_subject("acme/radio", 1));

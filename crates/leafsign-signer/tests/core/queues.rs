@@ -324,6 +324,7 @@ fn token_of_a_login_counts_toward_its_team_from_its_first_request() {
         claims: Attributes::default(),
         team: None,
         token_hash,
+        role: None,
     };
     harness.handle_input(Input::Admin {
         connection_id: 1,

@@ -108,7 +108,7 @@ pub fn create_login(team: &str) -> (Job<TokenHash>, AdminRequest) {
         number => (name, number.to_string()),
     });
     let (audiences, token_hash) = (vec![DEFAULT_AUDIENCE.into()], job.token);
-    let login = Login { audiences, claims: claims.collect(), team: None, token_hash };
+    let login = Login { audiences, claims: claims.collect(), team: None, token_hash, role: None };
     (job, AdminRequest::LogIn(login))
 }
 

@@ -312,21 +312,27 @@ fn the_openapi_document_is_complete_and_its_references_resolve() {
     }
     let public_key = format!("000000010000000500000004{}", "00".repeat(48));
     let import_body = json!({ "params": "h5w8", "seed": "00".repeat(32), "public_key": public_key, "first_leaf": 0 }).to_string();
+    let approval_body =
+        json!({ "key": "x", "messages": [{ "digest": "00".repeat(32) }] }).to_string();
     let mut operation_count = 0;
     for (path, operations) in document["paths"].as_object().unwrap() {
         for method in operations.as_object().unwrap().keys() {
-            let request = anonymous
-                .request(method.to_uppercase().parse().unwrap(), &path.replace(['{', '}'], ""));
+            let request = anonymous.request(
+                method.to_uppercase().parse().unwrap(),
+                &path.replace("{id}", &"0".repeat(32)).replace(['{', '}'], ""),
+            );
             let body = match (method.as_str(), path.as_str()) {
                 ("post", "/v1/keys" | "/v1/teams") => r#"{"name": "x"}"#,
                 ("post", "/v1/login-rules") => {
                     r#"{"name": "x", "team": "x", "issuer": "https://x.invalid", "claims": {"sub": "x"}}"#
                 }
+                ("post", "/v1/approvals") => &approval_body,
                 (_, "/v1/keys/{key}/import") => &import_body,
                 (_, "/v1/keys/{key}/sign-batch") => r#"{"requests": []}"#,
                 _ => "",
             };
-            let needs_token = path.starts_with("/v1") && path != "/v1/time";
+            let needs_token = path.starts_with("/v1")
+                && !["/v1/time", "/v1/login/providers"].contains(&path.as_str());
             expect_status(request.body(body.to_owned()), if needs_token { 401 } else { 200 });
             let parameters = operations[method]["parameters"].to_string();
             let is_change = method != "get" && !path.contains("/sign");
@@ -341,7 +347,7 @@ fn the_openapi_document_is_complete_and_its_references_resolve() {
         }
     }
     assert_eq!(document["components"]["securitySchemes"]["operation"]["name"], "Authorization");
-    assert_eq!(operation_count, 29);
+    assert_eq!(operation_count, 41);
 }
 
 #[test]

@@ -7,6 +7,8 @@ use leafsign_protocol::admin::{AdminRequest, KeySpec, KeyUpdate, TeamUpdate};
 use leafsign_protocol::limits::{MAX_NAME_LEN, MAX_RATE, check_name};
 use leafsign_protocol::{DeviceProfile, Refusal, Sectors, TeamId, TokenHash};
 
+use super::approvals::{self, authorize_events};
+use super::controls;
 use super::entry::{EntryBuilder, Event};
 use super::logins::{create_login_rule, decide_login, delete_login_rule};
 use super::operations::{find_outcome, record_outcome};
@@ -14,7 +16,7 @@ use super::prebuilding::check_prebuilt_leaves;
 use super::refusals::RecentRefusals;
 use super::repeated_seeds::check_key_is_new;
 use super::rule_index::RuleIndex;
-use super::tokens::{create_token, revoke_token};
+use super::tokens::{TokenRequest, create_token, revoke_token, rotate_token};
 use crate::replica::messages::KeyCreation;
 use crate::state::limits::{MAX_DESCRIPTION_BYTES, MAX_KEY_COUNT};
 use crate::state::{
@@ -108,24 +110,27 @@ pub(super) fn decide_admin_request(
         return create_answer(result);
     }
     let is_admin = entry.get_state().authenticate_admin(token_hash).is_ok();
-    let may_succeed = is_admin || matches!(request, AdminRequest::LogIn(_));
+    let may_succeed = is_admin
+        || matches!(request, AdminRequest::LogIn(_))
+        || (request.is_self_service() && entry.get_state().authenticate(token_hash).is_ok());
     if may_succeed && refusals.is_superseded(key, signer_index) {
         return create_answer(Err(Refusal::TreeNotReady));
     }
     let result = match request {
         AdminRequest::LogIn(login) => decide_login(entry, rule_index, operation_id, &login),
-        AdminRequest::UpdateKey { name, update } => {
-            create_key_update(entry.get_state(), token_hash, &name, update).map(|events| {
-                events
-                    .into_iter()
-                    .for_each(|event| entry.decide_change(operation_id, Some(token_hash), event))
-            })
-        }
-        request => create_event(entry.get_state(), token_hash, request).map(|event| {
-            refusals.record_new_rights(entry.get_state(), &event.0);
-            entry.decide_change(operation_id, Some(token_hash), event)
-        }),
+        request => create_events(entry.get_state(), token_hash, request)
+            .and_then(|events| authorize_events(entry, operation_id, token_hash, events))
+            .map(|events| {
+                for event in events {
+                    refusals.record_new_rights(entry.get_state(), &event.0);
+                    entry.decide_change(operation_id, Some(token_hash), event)
+                }
+            }),
     };
+    // The signer submits the call again.
+    if result == Err(Refusal::TreeNotReady) {
+        return create_answer(result);
+    }
     let result = result.map_err(Refusal::prepare_for_log);
     // Anybody can cause the other refusals, so they must not grow the state.
     if result.is_ok() || is_admin {
@@ -134,6 +139,19 @@ pub(super) fn decide_admin_request(
         refusals.record_refusal(key, entry.get_state().header.clock.index);
     }
     create_answer(result)
+}
+
+/// Returns whether the answer to `request` must wait until the stores have the keys' controls. A copy of
+/// the request must wait too, so this does not depend on what the request has changed.
+pub(super) fn may_change_controls(state: &LedgerState, request: &AdminRequest) -> bool {
+    match request {
+        AdminRequest::UpdateKey { update, .. } => {
+            update.required_approvals.is_some() || update.approver_team.is_some()
+        }
+        AdminRequest::CreateLoginRule(rule) => rule.admits_approvers(),
+        AdminRequest::DeleteLoginRule { .. } => state.list_quorums().next().is_some(),
+        request => matches!(request, AdminRequest::RetireKey { .. }),
+    }
 }
 
 /// The token may have been revoked, and the name taken, while the trees were built and uploaded.
@@ -193,21 +211,81 @@ pub(super) fn decide_key_creation(
     Answer::Admin { operation_id: *operation_id, result: result.map(drop), is_protective: false }
 }
 
-fn create_event(
+/// Authorizes a change other than a login.
+fn create_events(
+    state: &LedgerState,
+    caller_hash: &TokenHash,
+    request: AdminRequest,
+) -> Result<Vec<Event>, Refusal> {
+    let create = |team: &str, token_hash, lifetime_seconds, role, label| {
+        let creator = state.authenticate_maintainer(caller_hash, team)?.into();
+        create_token(
+            state,
+            creator,
+            TokenRequest { team, token_hash, role, lifetime_seconds, label },
+        )
+    };
+    Ok(match request {
+        AdminRequest::CreateToken { team, token_hash, expires_in_seconds, role } => {
+            vec![create(&team, token_hash, expires_in_seconds, role, None)?]
+        }
+        AdminRequest::CreateLabeledToken { team, token_hash, expires_in_seconds, role, label } => {
+            vec![create(&team, token_hash, expires_in_seconds, role, Some(label))?]
+        }
+        AdminRequest::RevokeToken { team, id } => {
+            state.authenticate_maintainer(caller_hash, &team)?;
+            vec![revoke_token(state, &team, &id)?]
+        }
+        AdminRequest::RevokeOwnToken => {
+            let team = state.teams.get(state.authenticate(caller_hash)?.team_id);
+            vec![revoke_token(state, &team.name, &caller_hash.to_token_id())?]
+        }
+        AdminRequest::RotateOwnToken { token_hash } => {
+            rotate_token(state, caller_hash, token_hash)?
+        }
+        AdminRequest::RequestApproval(spec) => {
+            Vec::from_iter(approvals::request_approval(state, caller_hash, &spec)?)
+        }
+        AdminRequest::Approve(id) => Vec::from_iter(approvals::approve(state, caller_hash, id)?),
+        AdminRequest::Reject(id) => vec![approvals::reject(state, caller_hash, id)?],
+        AdminRequest::UpdateKey { name, update } => {
+            create_key_update(state, caller_hash, &name, update)?
+        }
+        AdminRequest::UpdateTeam { name, update } => {
+            state.authenticate_admin(caller_hash)?;
+            let team_id = find_user_team(state, &name)?;
+            let (change, details) = create_team_change(state, state.teams.get(team_id), &update)?;
+            let description = format!("update team {name} ({details})");
+            let mut events = controls::update_grant_claims(state, team_id, &update)?;
+            events.insert(0, (AdminEvent::UpdateTeam { team_id, change }, description));
+            events
+        }
+        request => vec![create_admin_event(state, caller_hash, request)?],
+    })
+}
+
+fn create_admin_event(
     state: &LedgerState,
     token_hash: &TokenHash,
     request: AdminRequest,
 ) -> Result<Event, Refusal> {
     let caller = state.authenticate_admin(token_hash)?;
     match request {
-        AdminRequest::SetKeyFrozen { name, is_frozen } => Ok((
-            AdminEvent::SetKeyFrozen { key_index: state.find_key(&name)?, is_frozen },
-            format!("{} key {name}", if is_frozen { "freeze" } else { "unfreeze" }),
-        )),
+        AdminRequest::SetKeyFrozen { name, is_frozen } => {
+            let key_index = state.find_key(&name)?;
+            if !is_frozen {
+                state.get_key(key_index).check_not_retiring()?;
+            }
+            let description =
+                format!("{} key {name}", if is_frozen { "freeze" } else { "unfreeze" });
+            Ok((AdminEvent::SetKeyFrozen { key_index, is_frozen }, description))
+        }
         AdminRequest::CreateTeam(spec) => {
             check_name("team", &spec.name)?;
-            if state.teams.find_team(&spec.name).is_ok() {
-                return Err(Refusal::AlreadyExists(format!("team {:?}", spec.name)));
+            if let Ok(team_id) = state.teams.find_with_deleted(&spec.name) {
+                let prefix =
+                    if state.teams.is_deleted(team_id) { "the audit log's deleted " } else { "" };
+                return Err(Refusal::AlreadyExists(format!("{prefix}team {:?}", spec.name)));
             }
             let (rate_limit, leaf_quota) = (spec.rate_limit, spec.leaf_quota);
             let update = TeamUpdate {
@@ -221,24 +299,18 @@ fn create_event(
             let description = format!("create team {} ({details})", spec.name);
             Ok((AdminEvent::CreateTeam { name: spec.name.into(), change }, description))
         }
-        AdminRequest::UpdateTeam { name, update } => {
-            let team_id = find_user_team(state, &name)?;
-            let (change, details) = create_team_change(state, state.teams.get(team_id), &update)?;
-            Ok((
-                AdminEvent::UpdateTeam { team_id, change },
-                format!("update team {name} ({details})"),
-            ))
-        }
         AdminRequest::SetTeamSuspended { name, is_suspended } => {
             create_suspension(state, name, is_suspended)
         }
-        AdminRequest::CreateToken { team, token_hash, expires_in_seconds, role } => {
-            let creator = (caller.role, caller.login.as_deref().cloned());
-            create_token(state, creator, &team, token_hash, role, expires_in_seconds)
-        }
-        AdminRequest::CreateLoginRule(rule) => create_login_rule(state, rule),
+        AdminRequest::CreateLoginRule(rule) => create_login_rule(state, caller, rule),
         AdminRequest::DeleteLoginRule { name } => delete_login_rule(state, name),
-        AdminRequest::RevokeToken { team, id } => revoke_token(state, &team, &id),
+        AdminRequest::RetireKey { name, after_seconds } => {
+            controls::schedule_retirement(state, &name, after_seconds)
+        }
+        AdminRequest::CancelRetirement { name } => controls::cancel_retirement(state, &name),
+        AdminRequest::DeleteTeam { name } => {
+            controls::delete_team(state, find_user_team(state, &name)?)
+        }
         _ => Err(Refusal::InvalidRequest("this request changes nothing".into())),
     }
 }
@@ -276,6 +348,8 @@ fn create_key_update(
         let event = AdminEvent::SetKeyRate { key_index, max_rate, burst: compute_burst(max_rate) };
         events.push((event, format!("update key {name} (max_rate {max_rate})")));
     }
+    // A new quorum comes last, so that it does not apply to the other events.
+    events.extend(controls::update_quorum(state, key_index, &update)?);
     Ok(events)
 }
 

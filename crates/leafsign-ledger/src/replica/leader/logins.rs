@@ -8,10 +8,15 @@ use leafsign_protocol::limits::{
     MAX_ANNOTATION_COUNT, MAX_ANNOTATION_NAME_LEN, MAX_ANNOTATION_VALUE_LEN,
 };
 use leafsign_protocol::login::{Login, LoginRule, MAX_RECORDED_CLAIM_BYTES};
+use leafsign_protocol::people::Person;
 
+use super::controls::check_version;
 use super::entry::{EntryBuilder, Event};
 use super::rule_index::RuleIndex;
-use crate::state::{ADMIN_TEAM_ID, AdminEvent, LedgerState, TokenLogin};
+use super::tokens::check_role;
+use crate::state::{
+    ADMIN_TEAM_ID, AdminEvent, LedgerState, Token, TokenCreation, TokenLogin, TokenProfile,
+};
 use crate::storage::MAX_ATTRIBUTION_LEN;
 
 const TOKEN_LIFETIME_MS: u64 = 3_600_000;
@@ -30,12 +35,24 @@ const _: () = assert!(
         <= MAX_ATTRIBUTION_LEN
 );
 
-pub fn create_login_rule(state: &LedgerState, rule: LoginRule) -> Result<Event, Refusal> {
+pub fn create_login_rule(
+    state: &LedgerState,
+    caller: &Token,
+    rule: LoginRule,
+) -> Result<Event, Refusal> {
     rule.check_fields()?;
-    if state.teams.find_team(&rule.team)? == ADMIN_TEAM_ID {
-        return Err(Refusal::InvalidRequest("a login rule cannot name the team \"admin\"".into()));
+    let (team_id, name) = (state.teams.find_team(&rule.team)?, &rule.name);
+    match rule.role {
+        Some(role) => {
+            check_version(state, "a login rule with a role")?;
+            check_role(state, caller.role, team_id, role)?;
+        }
+        None if team_id == ADMIN_TEAM_ID => {
+            let cause = "a login rule cannot name the team \"admin\", unless it has a role and so admits people";
+            return Err(Refusal::InvalidRequest(cause.into()));
+        }
+        None => {}
     }
-    let LoginRule { name, team, issuer, audience, claims } = &rule;
     match state.login_rules.get(name) {
         Some(existing) if *existing != rule => {
             Err(Refusal::AlreadyExists(format!("login rule {name:?}")))
@@ -46,12 +63,19 @@ pub fn create_login_rule(state: &LedgerState, rule: LoginRule) -> Result<Event, 
             )))
         }
         _ => {
-            let description = format!(
-                "create login rule {name} of team {team} (issuer {issuer:?}, audience {audience:?}, claims {claims:?})"
-            );
+            let description = format!("create {}", describe_rule(&rule));
             Ok((AdminEvent::SetLoginRule(rule), description))
         }
     }
+}
+
+pub fn describe_rule(
+    LoginRule { name, team, issuer, audience, claims, role }: &LoginRule,
+) -> String {
+    let role = role.map(|role| format!("role {}, ", role.as_str())).unwrap_or_default();
+    format!(
+        "login rule {name} of team {team} ({role}issuer {issuer:?}, audience {audience:?}, claims {claims:?})"
+    )
 }
 
 pub fn delete_login_rule(state: &LedgerState, name: String) -> Result<Event, Refusal> {
@@ -79,6 +103,7 @@ pub fn decide_login(
     state.check_active(team_id)?;
     let recorded =
         TokenLogin { rule_name: rule.name.clone(), claims: rule.select_recorded_claims(login)? };
+    let owner = rule.role.map(|_| Person::from_claims(&login.claims)).transpose()?;
     let max_login_count = match state.tokens.count_all_logins() {
         ..MAX_SHARED_LOGIN_COUNT => MAX_TEAM_LOGIN_COUNT,
         _ => GUARANTEED_LOGIN_COUNT,
@@ -98,28 +123,36 @@ pub fn decide_login(
         _ => {}
     }
     let subject = login.claims.get("sub").unwrap_or_default();
-    let description = format!("log in to team {} by rule {} as {subject:?}", rule.team, rule.name);
-    let event = AdminEvent::CreateToken {
+    let mut description =
+        format!("log in to team {} by rule {} as {subject:?}", rule.team, rule.name);
+    if let Some(role) = rule.role {
+        description += &format!(" (role {}, issuer {:?})", role.as_str(), rule.issuer);
+    }
+    let creation = TokenCreation {
         token_hash,
         team_id,
         expires_at_ms: Some(state.header.clock.wall_time_ms + TOKEN_LIFETIME_MS),
-        role: TokenRole::Signer,
+        role: rule.get_role(),
         login: Some(recorded),
+        profile: TokenProfile { label: None, owner },
     };
-    entry.decide_change(operation_id, Some(&token_hash), (event, description));
+    entry.decide_change(operation_id, Some(&token_hash), (creation.into_event(), description));
     Ok(())
 }
 
 /// Returns the first matching rule in name order. A refusal reveals nothing about other rules.
 fn find_login_rule<'a>(rule_index: &'a RuleIndex, login: &Login) -> Result<&'a LoginRule, Refusal> {
     let is_match = |rule: &&LoginRule| {
-        rule.matches(login) && login.team.as_ref().is_none_or(|team| *team == rule.team)
+        rule.matches(login)
+            && login.team.as_ref().is_none_or(|team| *team == rule.team)
+            && login.role.is_none_or(|role| role == rule.get_role())
     };
     let (rules, ownerless_rules): (Vec<_>, Vec<_>) = rule_index
         .list_candidates(&login.claims)
         .filter(is_match)
         .partition(|rule| rule.names_owner());
     let teams: BTreeSet<_> = rules.iter().map(|rule| &rule.team).collect();
+    let roles: BTreeSet<_> = rules.iter().map(|rule| rule.get_role()).collect();
     let identity =
         format!("aud {:?}, sub {:?}", login.audiences, login.claims.get("sub").unwrap_or_default());
     match teams.len() {
@@ -133,14 +166,18 @@ fn find_login_rule<'a>(rule_index: &'a RuleIndex, login: &Login) -> Result<&'a L
             login.team.as_ref().map(|team| format!(" of team {team:?}")).unwrap_or_default(),
             identity
         ))),
-        1 => Ok(rules[0]),
+        1 if roles.len() == 1 => Ok(rules[0]),
+        1 => Err(Refusal::InvalidRequest(format!(
+            "the ID token matches rules with several roles: name one of them as `role`, or with --role: {:?}",
+            Vec::from_iter(roles.into_iter().map(TokenRole::as_str))
+        ))),
         _ => Err(Refusal::InvalidRequest(format!(
             "the ID token matches rules of several teams: name one of them as `team`, or in LEAFSIGN_TEAM: {teams:?}"
         ))),
     }
 }
 
-fn count_bytes(LoginRule { name, team, issuer, audience, claims }: &LoginRule) -> usize {
+fn count_bytes(LoginRule { name, team, issuer, audience, claims, .. }: &LoginRule) -> usize {
     let claims = claims.iter().flat_map(|(name, pattern)| [name, pattern]);
     [name, team, issuer, audience].into_iter().chain(claims).map(|text| 2 + text.len()).sum()
 }

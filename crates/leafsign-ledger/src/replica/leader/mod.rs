@@ -8,8 +8,10 @@
 //! the rounds, `signing` decides the requests to sign, and `routing` connects the components.
 
 mod admin;
+mod approvals;
 mod certification;
 mod checkpoints;
+mod controls;
 mod entry;
 mod full_ledger;
 mod hash_supply;

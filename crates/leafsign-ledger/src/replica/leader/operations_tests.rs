@@ -62,6 +62,7 @@ impl Harness {
             issuer: "https://issuer.example".into(),
             audience: "leafsign".into(),
             claims: [("sub".into(), "job".into())].into(),
+            role: None,
         };
         self.decide_call(nonce, AdminRequest::CreateLoginRule(rule)).unwrap();
     }
@@ -71,7 +72,13 @@ impl Harness {
         let claims =
             BTreeMap::from(claims.map(|(name, value)| (name.to_owned(), value.to_owned())));
         let audiences = vec!["leafsign".into()];
-        let login = Login { audiences, claims: claims.into(), team: None, token_hash: NEW_TOKEN };
+        let login = Login {
+            audiences,
+            claims: claims.into(),
+            team: None,
+            token_hash: NEW_TOKEN,
+            role: None,
+        };
         self.decide_call("login", AdminRequest::LogIn(login))
     }
 

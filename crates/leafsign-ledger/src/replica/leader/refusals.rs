@@ -14,7 +14,7 @@ use std::hash::{BuildHasher, Hash};
 use foldhash::fast::FixedState;
 use leafsign_protocol::{TeamId, is_mutant};
 
-use crate::state::{ADMIN_TEAM_ID, AdminEvent, LedgerState};
+use crate::state::{ADMIN_TEAM_ID, AdminEvent, ControlEvent, LedgerState};
 
 /// Refusals per generation. The two generations take at most 18 MB.
 const MAX_GENERATION_COUNT: usize = 400_000;
@@ -84,6 +84,9 @@ impl RecentRefusals {
                         self.record_refusal(Right(team_id, None), index);
                     }
                 }
+            }
+            AdminEvent::Control(ControlEvent::ApplyApproved(events)) => {
+                events.iter().for_each(|event| self.record_new_rights(state, event))
             }
             _ => {}
         }

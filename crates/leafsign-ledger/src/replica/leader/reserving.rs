@@ -9,6 +9,7 @@ use leafsign_protocol::{SlotSet, TeamId};
 
 use super::Context;
 use super::certification::Certification;
+use super::controls::ControlRecording;
 use super::entry::EntryBuilder;
 use super::sector_placement::{SectorPlacement, accept_sectors};
 use crate::reservations::{
@@ -34,6 +35,7 @@ pub(super) struct Reserving {
     /// The keys and the ceilings of the latest write.
     record: Record,
     sector_placement: SectorPlacement,
+    control_recording: ControlRecording,
     /// The keys in `record` whose sectors the next write's acceptance makes final.
     placed_keys: BTreeSet<KeyIndex>,
     /// By key index; the record lacks the later keys.
@@ -79,6 +81,7 @@ impl Reserving {
             first_sequence: None,
             record,
             sector_placement: SectorPlacement::default(),
+            control_recording: ControlRecording::default(),
             placed_keys: BTreeSet::new(),
             ceiling_ids: Vec::new(),
             active_keys: BTreeSet::new(),
@@ -165,11 +168,13 @@ impl Reserving {
             return false;
         };
         self.recorded_slots = placement.as_ref().map(|placement| placement.layout.get_slots());
+        self.control_recording.retire_recorded_keys(entry);
         Self::accept_write(entry, certification, context, effects);
         true
     }
 
-    /// Answers once the stores know every key, so that a restore can name the ones that it lacks.
+    /// Answers once the stores know every key and its controls, so that a restore can name the keys that
+    /// it lacks, and undoes no control.
     pub fn answer_after_record_write(&mut self, origin: Origin, answer: Answer) {
         self.answers.push((origin, answer));
         self.is_write_due = true;
@@ -231,6 +236,8 @@ impl Reserving {
         for key_index in Vec::from_iter(self.waiting_ids.keys().copied()) {
             self.check_reserve(state, summary, key_index);
         }
+        self.is_write_due |=
+            self.control_recording.is_write_due(state, summary.header.clock.elapsed_us);
         if !self.is_write_due {
             self.waiting_ids.retain(|_, teams| teams.values().any(|ids| !ids.is_empty()));
         }
@@ -250,6 +257,11 @@ impl Reserving {
         let answers = std::mem::take(&mut self.answers);
         let mut effects = WriteEffects { answers, ..WriteEffects::default() };
         self.add_new_keys(state);
+        let committed_us = summary.header.clock.elapsed_us;
+        let controls = self.control_recording.start_write(state, committed_us, &self.ceiling_ids);
+        if !controls.is_empty() {
+            self.record.merge_keys(controls);
+        }
         effects.placed_keys = std::mem::take(&mut self.placed_keys);
         // Between the two sets of stores, no ceiling rises.
         if matches!(step, None | Some(MoveStep::MovingHeads)) {

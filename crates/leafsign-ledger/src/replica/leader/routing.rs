@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leafsign_flow::StageMetrics;
-use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::operator::AdminTokenChange;
 use leafsign_protocol::signer::{SignerCommand, TreeJob, TreeJobId};
 use leafsign_protocol::{SessionId, Slot, SlotSet, TreeId};
@@ -191,9 +190,10 @@ impl Leader {
                     entry.answer(origin, Answer::SessionClosed);
                 }
                 SignerCommand::Admin { operation_id, token_hash, request } => {
-                    if let AdminRequest::CreateToken { token_hash, .. } = &request {
-                        self.revocations.record_token_creation(*token_hash);
+                    if let Some(token_hash) = request.find_created_token() {
+                        self.revocations.record_token_creation(token_hash);
                     }
+                    let needs_record = admin::may_change_controls(entry.get_state(), &request);
                     let answer = admin::decide_admin_request(
                         entry,
                         &mut self.rule_index,
@@ -203,7 +203,12 @@ impl Leader {
                         &token_hash,
                         request,
                     );
-                    entry.answer(origin, answer)
+                    match answer {
+                        Answer::Admin { result: Ok(()), .. } if needs_record => {
+                            self.reserving.answer_after_record_write(origin, answer)
+                        }
+                        _ => entry.answer(origin, answer),
+                    }
                 }
                 SignerCommand::Sign { .. } => {
                     unreachable!("requests to sign are looked up first")

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leafsign_protocol::Attributes;
-use leafsign_protocol::login::LoginRule;
+use leafsign_protocol::login::{ARRAY_SUFFIX, LoginRule};
 
 use crate::state::LoginRules;
 
@@ -47,9 +47,15 @@ impl RuleIndex {
     pub fn list_candidates(&self, claims: &Attributes) -> impl Iterator<Item = &LoginRule> {
         let mut names = BTreeSet::new();
         for (name, value) in claims.iter() {
-            let Some(claim) = self.claims.get(name) else { continue };
-            for len in claim.prefix_lens.range(..=value.len()) {
-                names.extend(claim.rule_names.get(&value.as_bytes()[..*len]).into_iter().flatten());
+            let array = name.strip_suffix(ARRAY_SUFFIX).into_iter();
+            let elements = array.flat_map(|name| value.lines().map(move |line| (name, line)));
+            for (name, value) in elements.chain([(name, value)]) {
+                let Some(claim) = self.claims.get(name) else { continue };
+                for len in claim.prefix_lens.range(..=value.len()) {
+                    names.extend(
+                        claim.rule_names.get(&value.as_bytes()[..*len]).into_iter().flatten(),
+                    );
+                }
             }
         }
         names.into_iter().map(|name| &self.rules[name])
@@ -68,7 +74,7 @@ mod tests {
         let create_rule = |(index, claims)| {
             let (name, team) = (format!("rule-{index}"), "team".into());
             let (issuer, audience) = ("issuer".into(), "audience".into());
-            (name.clone(), LoginRule { name, team, issuer, audience, claims })
+            (name.clone(), LoginRule { name, team, issuer, audience, claims, role: None })
         };
         claims.into_iter().enumerate().map(create_rule).collect()
     }
@@ -99,6 +105,7 @@ mod tests {
                 claims: claims.chain([("iss", "issuer")]).collect(),
                 team: None,
                 token_hash: TokenHash::default(),
+                role: None,
             };
             let (rules, mut index) = (create_rules(rule_claims), RuleIndex::default());
             index.update_rules(&rules);

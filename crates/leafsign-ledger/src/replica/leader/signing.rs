@@ -109,15 +109,19 @@ impl Leader {
             {
                 continue;
             }
-            item.verdict =
-                match (self.choose_leaf(summary, session, item, id, signer_index), lookup) {
-                    (Ok(leaf), Lookup::Unusable { leaf: replaced_leaf }) if has_version_5 => {
-                        Verdict::Replace { leaf, replaced_leaf }
-                    }
-                    (Ok(leaf), Lookup::Unusable { .. }) => Verdict::Rebind(leaf),
-                    (Ok(leaf), _) => Verdict::Bind(leaf),
-                    (Err(verdict), _) => verdict,
+            let choice =
+                match self.entry.get_state().check_controls(item, lookup != Lookup::Unbound) {
+                    Ok(_) => self.choose_leaf(summary, session, item, id, signer_index),
+                    Err(refusal) => Err(Verdict::Refuse(Box::new(refusal))),
                 };
+            item.verdict = match (choice, lookup) {
+                (Ok(leaf), Lookup::Unusable { leaf: replaced_leaf }) if has_version_5 => {
+                    Verdict::Replace { leaf, replaced_leaf }
+                }
+                (Ok(leaf), Lookup::Unusable { .. }) => Verdict::Rebind(leaf),
+                (Ok(leaf), _) => Verdict::Bind(leaf),
+                (Err(verdict), _) => verdict,
+            };
             if item.verdict.get_new_leaf().is_some() {
                 self.entry.spend_leaf(session, item);
                 self.bound_ids.insert(id);

@@ -1,19 +1,47 @@
-//! Validates changes to tokens, by an admin or by the operator, and turns them into events.
+//! Validates changes to tokens, by a token or by the operator, and turns them into events.
 
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::audit::CredentialId;
 use leafsign_protocol::operator::{AdminTokenChange, OperatorId};
-use leafsign_protocol::{ADMIN_TEAM, Refusal, TokenHash, format_token_id};
+use leafsign_protocol::people::{Person, check_display_name};
+use leafsign_protocol::{ADMIN_TEAM, Refusal, TeamId, TokenHash, format_token_id};
 
+use super::controls::check_version;
 use super::entry::{EntryBuilder, Event};
 use super::operations::{find_outcome, record_outcome};
 use crate::state::{
     ADMIN_TEAM_ID, AdminEvent, Answer, Decision, LedgerState, OperationKey, Origin, Token,
-    TokenLogin,
+    TokenCreation, TokenLogin, TokenProfile,
 };
 
 /// Bounds the size of one entry.
 const MAX_REPAIRED_ID_COUNT: usize = 64;
+/// Bounds the state that a team can add by itself. A revoked token is kept, and so counts.
+const MAX_SELF_SERVICE_TOKEN_COUNT: usize = 10_000;
+
+/// Who creates a token.
+pub struct Creator {
+    role: TokenRole,
+    is_operator: bool,
+    login: Option<TokenLogin>,
+    /// For the operator, the person whom it names.
+    owner: Option<Person>,
+}
+
+pub struct TokenRequest<'a> {
+    pub team: &'a str,
+    pub token_hash: TokenHash,
+    pub role: Option<TokenRole>,
+    pub lifetime_seconds: Option<u64>,
+    pub label: Option<String>,
+}
+
+impl From<&Token> for Creator {
+    fn from(token: &Token) -> Self {
+        let (login, owner) = (token.login.as_deref().cloned(), token.find_owner().cloned());
+        Self { role: token.role, is_operator: false, login, owner }
+    }
+}
 
 pub fn decide_admin_token_change(
     entry: &mut EntryBuilder,
@@ -26,15 +54,22 @@ pub fn decide_admin_token_change(
     if let Some(result) = find_outcome(entry.get_state(), key) {
         return entry.answer(origin, Answer::Admin { operation_id, result, is_protective: true });
     }
-    let event = match change {
-        AdminTokenChange::Create { token_hash, role, expires_in_seconds } => create_token(
-            entry.get_state(),
-            (TokenRole::Admin, certificate.map(TokenLogin::from_certificate)),
-            ADMIN_TEAM,
+    let create = |token_hash, role, lifetime_seconds, label, owner| {
+        let login = certificate.clone().map(TokenLogin::from_certificate);
+        let creator = Creator { role: TokenRole::Admin, is_operator: true, login, owner };
+        let request = TokenRequest {
+            team: ADMIN_TEAM,
             token_hash,
-            Some(role),
-            expires_in_seconds,
-        ),
+            role: Some(role),
+            lifetime_seconds,
+            label,
+        };
+        create_token(entry.get_state(), creator, request)
+    };
+    let event = match change {
+        AdminTokenChange::Create { token_hash, role, expires_in_seconds } => {
+            create(token_hash, role, expires_in_seconds, None, None)
+        }
         AdminTokenChange::Revoke { id } => revoke_token(entry.get_state(), ADMIN_TEAM, &id),
         AdminTokenChange::RevokeAll => unreachable!("`Revocations` decides this change"),
     };
@@ -57,22 +92,93 @@ pub fn revoke_tokens_with_shared_ids(entry: &mut EntryBuilder) {
     }
 }
 
-/// An admin token inherits `caller_login`, so that it cannot outlive the certificate behind it.
+/// A token of the team `admin` inherits the creator's login, so that it cannot outlive the certificate
+/// or the login rule behind it. Every token inherits the creator's owner.
 pub fn create_token(
     state: &LedgerState,
-    (caller_role, caller_login): (TokenRole, Option<TokenLogin>),
-    team: &str,
-    token_hash: TokenHash,
-    role: Option<TokenRole>,
-    lifetime_seconds: Option<u64>,
+    creator: Creator,
+    request: TokenRequest<'_>,
 ) -> Result<Event, Refusal> {
+    let TokenRequest { team, token_hash, role, lifetime_seconds, label } = request;
     let team_id = state.teams.find_team(team)?;
     let role = role.unwrap_or(Token::get_default_role(team_id));
-    if (role == TokenRole::Signer) == (team_id == ADMIN_TEAM_ID) {
+    check_role(state, creator.role, team_id, role)?;
+    if role == TokenRole::Approver && !(creator.is_operator && creator.owner.is_some()) {
+        return Err(Refusal::Forbidden(
+            "an approver's token comes only from a person's login, or from `leafsign cluster \
+             admin-token create --role approver --owner NAME`"
+                .into(),
+        ));
+    }
+    if lifetime_seconds == Some(0) {
+        return Err(Refusal::InvalidRequest("expires_in_seconds is 0: use 1 or more".into()));
+    }
+    label.as_deref().map(|label| check_display_name("label", label)).transpose()?;
+    check_new_token(state, creator.role, team_id, &token_hash)?;
+    let now_ms = state.header.clock.wall_time_ms;
+    let expires_at_ms =
+        lifetime_seconds.map(|seconds| now_ms.saturating_add(seconds.saturating_mul(1000)));
+    let details = [
+        (role != TokenRole::Signer).then(|| format!("role {}", role.as_str())),
+        label.as_ref().map(|label| format!("label {label:?}")),
+        creator.owner.as_ref().map(|owner| format!("owner {:?}", owner.name)),
+    ];
+    let details = Vec::from_iter(details.into_iter().flatten()).join(", ");
+    let mut description = format!("create token {} of team {team}", token_hash.to_token_id());
+    if !details.is_empty() {
+        description += &format!(" ({details})");
+    }
+    let login = creator.login.filter(|_| team_id == ADMIN_TEAM_ID);
+    let profile = TokenProfile { label, owner: creator.owner };
+    let event =
+        TokenCreation { token_hash, team_id, expires_at_ms, role, login, profile }.into_event();
+    if let AdminEvent::CreateProfiledToken(_) = event {
+        check_version(state, "a token with this role, a label or an owner")?;
+    }
+    Ok((event, description))
+}
+
+/// The new token keeps the expiry, so that a leaked token cannot prolong itself.
+pub fn rotate_token(
+    state: &LedgerState,
+    old_hash: &TokenHash,
+    token_hash: TokenHash,
+) -> Result<Vec<Event>, Refusal> {
+    let old = state.authenticate(old_hash)?;
+    if old.has_oidc_login() {
+        let cause = "this token comes from a login: revoke it, and log in again";
+        return Err(Refusal::InvalidRequest(cause.into()));
+    }
+    check_new_token(state, old.role, old.team_id, &token_hash)?;
+    let Token { team_id, expires_at_ms, role, .. } = *old;
+    let login = old.login.as_deref().cloned();
+    let profile = old.profile.as_deref().cloned().unwrap_or_default();
+    let event =
+        TokenCreation { token_hash, team_id, expires_at_ms, role, login, profile }.into_event();
+    let (team, old_id) = (&state.teams.get(team_id).name, old_hash.to_token_id());
+    let description =
+        format!("create token {} of team {team} to replace {old_id}", token_hash.to_token_id());
+    Ok(vec![(event, description), revoke_token(state, team, &old_id)?])
+}
+
+/// Checks that a caller with `caller_role` may give a token or a login rule of `team_id` the `role`.
+pub fn check_role(
+    state: &LedgerState,
+    caller_role: TokenRole,
+    team_id: TeamId,
+    role: TokenRole,
+) -> Result<(), Refusal> {
+    let is_valid = match role {
+        TokenRole::Signer | TokenRole::Maintainer => team_id != ADMIN_TEAM_ID,
+        TokenRole::Admin | TokenRole::Manager | TokenRole::Auditor => team_id == ADMIN_TEAM_ID,
+        TokenRole::Approver => true,
+    };
+    if !is_valid {
         return Err(Refusal::InvalidRequest(format!(
-            "role {} is invalid for team {team:?}: the team \"admin\" has the roles admin, \
-             manager and auditor, and every other team has the role signer",
-            role.as_str()
+            "role {} is invalid for team {:?}: the team \"admin\" has the roles admin, manager and \
+             auditor, and every other team has the roles signer and maintainer",
+            role.as_str(),
+            state.teams.get(team_id).name
         )));
     }
     if role == TokenRole::Admin && caller_role != TokenRole::Admin {
@@ -80,22 +186,26 @@ pub fn create_token(
             "a manager cannot create a token with the role admin: use manager or auditor".into(),
         ));
     }
-    if lifetime_seconds == Some(0) {
-        return Err(Refusal::InvalidRequest("expires_in_seconds is 0: use 1 or more".into()));
+    Ok(())
+}
+
+fn check_new_token(
+    state: &LedgerState,
+    caller_role: TokenRole,
+    team_id: TeamId,
+    token_hash: &TokenHash,
+) -> Result<(), Refusal> {
+    if state.tokens.is_id_taken(token_hash) {
+        return Err(Refusal::AlreadyExists(format!("token {}", token_hash.to_token_id())));
     }
-    let id = token_hash.to_token_id();
-    if state.tokens.is_id_taken(&token_hash) {
-        return Err(Refusal::AlreadyExists(format!("token {id}")));
+    let is_admin = matches!(caller_role, TokenRole::Admin | TokenRole::Manager);
+    if !is_admin && state.tokens.count_static_tokens(team_id) >= MAX_SELF_SERVICE_TOKEN_COUNT {
+        return Err(Refusal::Forbidden(format!(
+            "the team has {MAX_SELF_SERVICE_TOKEN_COUNT} tokens, revoked ones included, so only an admin \
+             can create more"
+        )));
     }
-    let now_ms = state.header.clock.wall_time_ms;
-    let expires_at_ms =
-        lifetime_seconds.map(|seconds| now_ms.saturating_add(seconds.saturating_mul(1000)));
-    let mut description = format!("create token {id} of team {team}");
-    if team_id == ADMIN_TEAM_ID {
-        description += &format!(" (role {})", role.as_str());
-    }
-    let login = caller_login.filter(|_| team_id == ADMIN_TEAM_ID);
-    Ok((AdminEvent::CreateToken { token_hash, team_id, expires_at_ms, role, login }, description))
+    Ok(())
 }
 
 /// The last admin token can be revoked too, since the operator can issue another.

@@ -152,6 +152,9 @@ pub fn plan_restore(
         sectors: skips.iter().map(|skip| skip.sectors).collect(),
         absent_sectors: absent_keys.iter().filter_map(|key| Some((key.id, key.sectors?))).collect(),
         lost_mark,
+        controls: (limits.record.keys.iter())
+            .filter_map(|key| Some((key.id, *key.controls.as_deref()?)))
+            .collect(),
     });
     let action = match limits.starts_generation {
         true => format!("recover --restored --stores-lost --generation {}", epoch.get_generation()),

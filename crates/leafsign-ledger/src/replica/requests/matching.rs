@@ -19,6 +19,22 @@ pub enum Content {
     KeyRequest(Box<AdminQuery>),
 }
 
+impl Content {
+    /// Replaces the refusals that a signer of wire version 5 cannot decode.
+    pub fn convert_to_wire_version_5(&mut self) {
+        match self {
+            Self::Outcome(Outcome::Admin { result: Err(refusal), .. }) => {
+                refusal.convert_to_wire_version_5()
+            }
+            Self::Outcome(Outcome::Signed { results, .. }) => {
+                let refusals = results.iter_mut().filter_map(|it| it.result.as_mut().err());
+                refusals.for_each(Refusal::convert_to_wire_version_5)
+            }
+            _ => {}
+        }
+    }
+}
+
 /// Returns the reply to `command`, unless the decision is for another one. A clone of this replica
 /// can use the same counters, so the counter alone proves nothing (I2).
 pub fn match_reply(
@@ -50,8 +66,13 @@ pub fn match_reply(
             let needs_key =
                 matches!((&request, &answer), (AdminRequest::CreateKey(_), Answer::Barrier));
             // A copy of an applied change must not show the state to a token that has ended since.
-            let shows_state =
-                !matches!(request, AdminRequest::LogIn(_) | AdminRequest::RevokeToken { .. });
+            let shows_state = !matches!(
+                request,
+                AdminRequest::LogIn(_)
+                    | AdminRequest::RevokeToken { .. }
+                    | AdminRequest::RevokeOwnToken
+                    | AdminRequest::RotateOwnToken { .. }
+            );
             let is_hidden = || {
                 shows_state
                     && get_start_time_ms(operation_id).is_some()

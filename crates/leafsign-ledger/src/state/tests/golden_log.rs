@@ -133,6 +133,7 @@ fn create_log() -> Vec<Entry> {
                 issuer,
                 audience,
                 claims,
+                role: None,
             }),
             AdminEvent::CreateToken {
                 token_hash: login_hash,

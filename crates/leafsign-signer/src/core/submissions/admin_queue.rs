@@ -82,6 +82,8 @@ fn get_admin_cost(payload: &Payload) -> Option<(Client, usize)> {
             AdminRequest::ListTeams { .. }
                 | AdminRequest::ListTokens { .. }
                 | AdminRequest::ListLoginRules
+                | AdminRequest::ListApprovals { .. }
+                | AdminRequest::GetApproval(_)
         ),
     };
     let request_cost = (byte_count / REQUEST_BYTES_PER_COST).min(WINDOW_COST / 2);

@@ -161,7 +161,10 @@ impl Core {
         owner: Option<TokenOwner>,
         context: &mut Context<'_>,
     ) {
-        self.record_token_status(token_hash, result.as_ref().err(), owner, context);
+        // The ledger lists the providers for any token.
+        if !matches!(result, Ok(AdminReply::IdentityProviders(_))) {
+            self.record_token_status(token_hash, result.as_ref().err(), owner, context);
+        }
         match result {
             Ok(reply) => {
                 self.admission.release(&call);

@@ -157,6 +157,7 @@ impl Bench {
                 issuer: self.issuer.url.clone(),
                 audience: "leafsign".into(),
                 claims: claims.map(|(name, pattern)| (name.into(), pattern)).into(),
+                role: None,
             };
             self.admin.create_login_rule(&rule).await?;
             anyhow::Ok(token)

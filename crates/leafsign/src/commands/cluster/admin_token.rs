@@ -1,7 +1,7 @@
 //! `leafsign cluster admin-token`: the operator issues and revokes tokens of the team `admin`.
 
 use anyhow::Context;
-use leafsign_cli::tokens::{AdminRole, resolve_token_id};
+use leafsign_cli::tokens::{RoleName, resolve_token_id};
 use leafsign_protocol::TokenHash;
 use leafsign_protocol::operator::{AdminTokenChange, OperatorRequest};
 use serde_json::json;
@@ -17,7 +17,7 @@ pub enum Action {
     /// Create an admin token and print it, once
     Create {
         #[arg(long, default_value = "admin", ignore_case = true)]
-        role: AdminRole,
+        role: RoleName,
         /// Lifetime such as 30m or 90d
         #[arg(long, default_value = "12h", value_name = "DURATION", value_parser = parse_duration_seconds)]
         expires_in: u64,

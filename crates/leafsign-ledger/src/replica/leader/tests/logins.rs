@@ -15,6 +15,7 @@ impl Harness {
             issuer: "https://issuer.example".into(),
             audience: "leafsign".into(),
             claims: [("repository".into(), "acme/camera".into())].into(),
+            role: None,
         };
         harness.run_admin(ADMIN_TOKEN, AdminRequest::CreateLoginRule(rule)).unwrap();
         harness
@@ -30,7 +31,7 @@ impl Harness {
             ("exp", &expiry),
         ];
         let (audiences, claims) = (vec!["leafsign".into()], claims.into_iter().collect());
-        let login = Login { audiences, claims, team: None, token_hash };
+        let login = Login { audiences, claims, team: None, token_hash, role: None };
         self.run_admin(TokenHash::default(), AdminRequest::LogIn(login))
     }
 }
@@ -55,6 +56,7 @@ fn refuses_a_login_that_only_a_rule_without_an_owner_matches() {
         issuer: "https://issuer.example".into(),
         audience: "leafsign".into(),
         claims: [("ref".into(), "main".into())].into(),
+        role: None,
     };
     let event = (AdminEvent::SetLoginRule(rule), String::new());
     harness.leader.entry.decide_change(u128::MAX, Some(&ADMIN_TOKEN), event);

@@ -1,0 +1,180 @@
+//! Decides requests for approvals and votes, and holds back the changes that need approvals.
+
+use std::sync::Arc;
+
+use leafsign_protocol::admin::approvals::{ApprovalId, ApprovalSpec, DEFAULT_APPROVAL_SECONDS};
+use leafsign_protocol::operation::derive_id;
+use leafsign_protocol::{ADMIN_TEAM, Refusal, TokenHash};
+
+use super::entry::{EntryBuilder, Event};
+use super::logins::describe_rule;
+use crate::state::{
+    AdminEvent, Approval, ApprovalRequest, ControlEvent, LedgerState, Quorum, Subject, Token,
+};
+
+/// Approvers must be able to read the whole change.
+const MAX_CHANGE_DESCRIPTION_BYTES: usize = 256 << 10;
+
+/// Returns no event if the caller's earlier request for these messages is still unused.
+pub fn request_approval(
+    state: &LedgerState,
+    token_hash: &TokenHash,
+    spec: &ApprovalSpec,
+) -> Result<Option<Event>, Refusal> {
+    let token = state.authenticate_signer(token_hash)?;
+    let subject = state.create_subject(spec)?;
+    let key = state.get_key(state.find_granted_key(token.team_id, &spec.key)?);
+    key.check_not_retiring()?;
+    state.check_grant_claims(key, token.team_id, token.credential_id)?;
+    let quorum = key.find_quorum().ok_or_else(|| {
+        Refusal::InvalidRequest(format!("key {:?} requires no approvals", spec.key))
+    })?;
+    if find_reusable(state, token, &subject, quorum).is_some() {
+        return Ok(None);
+    }
+    let seconds = spec.expires_in_seconds.unwrap_or(DEFAULT_APPROVAL_SECONDS);
+    let request = create_request(state, token, subject, quorum, &spec.reason, seconds)?;
+    let messages = spec.messages.iter();
+    let messages = messages.map(|it| format!("{} {:?}", it.digest.to_ascii_lowercase(), it.name));
+    let description = format!(
+        "request approval {} for team {} to sign with key {} (reason {:?}, messages [{}])",
+        request.id,
+        state.teams.get(token.team_id).name,
+        spec.key,
+        spec.reason,
+        Vec::from_iter(messages).join(", ")
+    );
+    Ok(Some((AdminEvent::Control(ControlEvent::RequestApproval(request)), description)))
+}
+
+/// Returns no event if the vote would not count.
+pub fn approve(
+    state: &LedgerState,
+    token_hash: &TokenHash,
+    id: ApprovalId,
+) -> Result<Option<Event>, Refusal> {
+    let token = state.authenticate(token_hash)?;
+    let approval = state.find_approval(token, id)?;
+    let (number, count) = (approval.votes.len() + 1, approval.request.quorum.count);
+    let description = format!("approve {id} ({number} of {count})");
+    let event = (AdminEvent::Control(ControlEvent::Approve(id)), description);
+    Ok(state.check_vote(token, approval)?.map(|_| event))
+}
+
+pub fn reject(
+    state: &LedgerState,
+    token_hash: &TokenHash,
+    id: ApprovalId,
+) -> Result<Event, Refusal> {
+    let token = state.authenticate(token_hash)?;
+    state.check_rejection(token, state.find_approval(token, id)?)?;
+    Ok((AdminEvent::Control(ControlEvent::Reject(id)), format!("reject {id}")))
+}
+
+/// Returns what to decide for an admin's `events`: themselves, or one event that uses their approvals.
+/// If one is missing, requests it and refuses.
+pub fn authorize_events(
+    entry: &mut EntryBuilder,
+    operation_id: u128,
+    token_hash: &TokenHash,
+    events: Vec<Event>,
+) -> Result<Vec<Event>, Refusal> {
+    let state = entry.get_state();
+    let quorums = state.list_required_quorums(events.iter().map(|(event, _)| event));
+    if quorums.is_empty() {
+        return Ok(events);
+    }
+    let (events, descriptions): (Vec<_>, Vec<_>) = events.into_iter().unzip();
+    let (hash, mut description) = (state.hash_change(&events), descriptions.join("; "));
+    let missing_quorums = Vec::from_iter(
+        quorums.iter().copied().filter(|it| state.find_approved_change(hash, *it).is_none()),
+    );
+    if missing_quorums.is_empty() {
+        for approval in quorums.iter().filter_map(|it| state.find_approved_change(hash, *it)) {
+            let names = Vec::from_iter(approval.votes.iter().map(|(person, _)| &person.name));
+            description += &format!(", with approval {} by {names:?}", approval.request.id);
+        }
+        return Ok(vec![(AdminEvent::Control(ControlEvent::ApplyApproved(events)), description)]);
+    }
+    for rule in events.iter().flat_map(|event| state.list_empowered_rules(event)) {
+        description += &format!("; this trusts {}", describe_rule(rule));
+    }
+    if description.len() > MAX_CHANGE_DESCRIPTION_BYTES {
+        return Err(Refusal::InvalidRequest(format!(
+            "this change needs an approval, and its description exceeds {MAX_CHANGE_DESCRIPTION_BYTES} bytes: \
+             name fewer keys per request"
+        )));
+    }
+    let mut pending = Vec::new();
+    for quorum in missing_quorums {
+        let id = request_change(entry, operation_id, token_hash, hash, &description, quorum)?;
+        let teams = &entry.get_state().teams;
+        let team = quorum.approver_team.map_or(ADMIN_TEAM, |team_id| &teams.get(team_id).name);
+        pending.push(format!("approval {id} by {} approvers of team {team}", quorum.count));
+    }
+    Err(Refusal::ChangeApprovalPending(pending.join(" and ")))
+}
+
+/// Returns the ID of the open approval of a change, which it requests if there is none.
+fn request_change(
+    entry: &mut EntryBuilder,
+    operation_id: u128,
+    token_hash: &TokenHash,
+    hash: [u8; 32],
+    change: &str,
+    quorum: Quorum,
+) -> Result<ApprovalId, Refusal> {
+    let state = entry.get_state();
+    let token = state.authenticate_admin(token_hash)?;
+    let subject = Subject::Change { hash, description: change.into() };
+    if let Some(approval) = find_reusable(state, token, &subject, quorum) {
+        return Ok(approval.request.id);
+    }
+    let request = create_request(state, token, subject, quorum, "", DEFAULT_APPROVAL_SECONDS)?;
+    let id = request.id;
+    let event = AdminEvent::Control(ControlEvent::RequestApproval(request));
+    // Under the call's own operation ID, a copy of the refused call would count as applied.
+    let derived_id = derive_id(&(operation_id, id));
+    let description = format!("request approval {id} to {change}");
+    entry.decide_change(derived_id, Some(token_hash), (event, description));
+    Ok(id)
+}
+
+fn find_reusable<'a>(
+    state: &'a LedgerState,
+    token: &Token,
+    subject: &Subject,
+    quorum: Quorum,
+) -> Option<&'a Approval> {
+    let approval = state.find_own_approval(token, subject, Some(quorum));
+    approval.filter(|approval| approval.is_reusable(state.get_approval_time()))
+}
+
+fn create_request(
+    state: &LedgerState,
+    token: &Token,
+    subject: Subject,
+    quorum: Quorum,
+    reason: &str,
+    lifetime_seconds: u64,
+) -> Result<Arc<ApprovalRequest>, Refusal> {
+    let (header, created_at) = (&state.header, state.get_approval_time());
+    let mut request = ApprovalRequest {
+        id: ApprovalId::default(),
+        team_id: token.team_id,
+        subject,
+        quorum,
+        requester: state.create_requester(token),
+        reason: reason.into(),
+        created_at,
+        lifetime_ms: lifetime_seconds * 1000,
+    };
+    // A vote names only the ID, so no other content may have it, in this history or another.
+    request.id = ApprovalId(derive_id(&(header.epoch, header.clock.index, &request)).to_be_bytes());
+    if state.controls.approvals.find_approval(request.id).is_some() {
+        // This entry has requested and ended the same approval. The signer submits the call again.
+        return Err(Refusal::TreeNotReady);
+    }
+    state.controls.approvals.list_displaced(&request, created_at)?;
+    Ok(Arc::new(request))
+}
