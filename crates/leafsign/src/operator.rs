@@ -12,10 +12,11 @@ use leafsign_process::config::{check_ledger_addresses, load_toml};
 use leafsign_process::resolver::resolve_address;
 use leafsign_protocol::operation::{CallIdentity, derive_id};
 use leafsign_protocol::operator::{
-    OperatorError, OperatorFrame, OperatorReply, OperatorReplyFrame, OperatorRequest, ReplicaStatus,
+    OperatorError, OperatorFrame, OperatorReply, OperatorReplyFrame, OperatorRequest,
+    OperatorRights, ReplicaStatus,
 };
 use leafsign_protocol::signer::Readiness;
-use leafsign_protocol::{REMOVED_ADDRESS, ReplicaSet, Slot, decode, encode};
+use leafsign_protocol::{REMOVED_ADDRESS, ReplicaSet, Slot, SlotSet, decode, encode};
 use leafsign_transport::{Credentials, Link, ReplicaLinks, Role, TlsFiles};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -56,6 +57,7 @@ pub struct OperatorConfig {
 pub struct Operator {
     pub config_path: PathBuf,
     pub timeout: Duration,
+    rights: OperatorRights,
     links: ReplicaLinks,
     /// By slot.
     configured_addresses: Vec<String>,
@@ -106,6 +108,9 @@ impl Operator {
                 credentials.check_role(&config.tls, Role::Operator).with_context(name_file)?;
         }
 
+        let rights =
+            credentials.get_role().find_operator_rights().expect("the role is an operator's");
+
         let pending = Arc::new(Mutex::new(HashMap::<u64, oneshot::Sender<_>>::new()));
         let link_pending = pending.clone();
         let connect = move |slot: Slot, address: String| {
@@ -121,6 +126,7 @@ impl Operator {
         let operator = Self {
             config_path: config_path.to_owned(),
             timeout,
+            rights,
             links: ReplicaLinks::new(&config.ledgers, None, connect),
             configured_addresses: config.ledgers,
             replicas: Mutex::default(),
@@ -129,6 +135,11 @@ impl Operator {
         };
         operator.wait_for_first_attempts().await;
         Ok(operator)
+    }
+
+    /// Fails as a replica would if the certificate may not send `request`. For commands that write files first.
+    pub fn check_rights(&self, request: &OperatorRequest) -> anyhow::Result<()> {
+        self.rights.find_refusal(request, false).map_or(Ok(()), |cause| bail!("refused: {cause}"))
     }
 
     /// Also dials `addresses`, which are by slot, unless the file or the ledger says otherwise.
@@ -246,7 +257,7 @@ impl Operator {
             }
             let text = match reason.take() {
                 Some(reason) => self.insert_config_path(&reason),
-                None => describe_failures(&self.get_slot_statuses().await),
+                None => self.describe_failures().await,
             };
             if start_time.elapsed() >= self.timeout {
                 return Err(anyhow!(text).context(format!("gave up after {:?}", self.timeout)));
@@ -323,6 +334,28 @@ impl Operator {
         }
     }
 
+    async fn describe_failures(&self) -> String {
+        let statuses = self.get_slot_statuses().await.into_iter();
+        let mut failures = Vec::from_iter(
+            statuses.filter_map(|(slot, status)| Some(format!("{slot}: {}", status.err()?))),
+        );
+        // A removed replica with an old disk learns the present ones from the stores, which hold no address.
+        let slots = self.replicas.lock().slots;
+        let unknown_slots =
+            SlotSet::from_iter(slots.iter().filter(|it| self.find_address(*it).is_none()));
+        if !unknown_slots.is_empty() {
+            failures.push(format!(
+                "the replicas have changed, and {} has no address for {unknown_slots}: use the file that \
+                 `leafsign cluster apply` wrote",
+                self.config_path.display()
+            ));
+        }
+        match failures.is_empty() {
+            true => "the replicas have only just started to answer".into(),
+            false => format!("no replica answers ({})", failures.join("; ")),
+        }
+    }
+
     /// Rewrites the commands in a replica's `text` so that they run as they are.
     pub fn insert_config_path(&self, text: &str) -> String {
         let option = format!("--operator-config {}", quote_path(&self.config_path));
@@ -344,13 +377,6 @@ impl Operator {
         }
         Ok(status)
     }
-}
-
-fn describe_failures(statuses: &[(Slot, anyhow::Result<ReplicaStatus>)]) -> String {
-    let failures = statuses
-        .iter()
-        .filter_map(|(slot, status)| status.as_ref().err().map(|error| format!("{slot}: {error}")));
-    format!("no replica answers ({})", failures.collect::<Vec<_>>().join("; "))
 }
 
 /// Fails if a replica answers that cannot decode the requests of wire version 6.

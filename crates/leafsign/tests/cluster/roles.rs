@@ -121,6 +121,9 @@ fn the_unseal_certificate_can_only_unseal() {
     ] {
         recorded.assert_failure(&format!("{leafsign} {arguments}"), "can only unseal");
     }
+    recorded.run_shell(r#"sed '/^signers = /a "127.0.0.1:1",' spec.toml > larger.toml"#);
+    recorded.assert_failure(&format!("{leafsign} cluster apply larger.toml"), "can only unseal");
+    recorded.run_shell("test ! -e signer-127.0.0.1-1");
     recorded.restart_all_nodes();
     recorded.wait_until_sealed("every node has restarted");
     for options in ["--dry-run", "--stores-intact --yes", "--stores-lost --generation 1 --yes"] {

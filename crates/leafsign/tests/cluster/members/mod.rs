@@ -1,6 +1,7 @@
 //! `cluster apply` on real processes.
 
 mod fixture;
+mod removed;
 
 use leafsign_protocol::operator::ReplicaStatus;
 use leafsign_testkit::cluster::{Node, wait_until};

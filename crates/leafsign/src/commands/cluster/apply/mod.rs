@@ -68,6 +68,9 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         })?;
         return Ok(());
     }
+    // The replicas would refuse only the first step, after the new nodes have their certificates.
+    operator
+        .check_rights(&OperatorRequest::ChangeReplicas(ReplicaChange::Remove { slot: Slot(0) }))?;
     eprintln!("{}", format_plan(&descriptions));
 
     let addresses =
