@@ -18,6 +18,19 @@ pub fn write_document(
     replace_file(file_system, name, &encode_document(version, payload))
 }
 
+/// Like [`write_document`], but writes nothing if the file has this payload.
+pub(crate) fn update_document(
+    file_system: &dyn FileSystem,
+    name: &str,
+    version: u32,
+    payload: &[u8],
+) -> Result<()> {
+    match read_document(file_system, name, version) {
+        Ok(Some(stored)) if stored == payload => Ok(()),
+        _ => write_document(file_system, name, version, payload),
+    }
+}
+
 /// Replaces the file `name` with `bytes`, atomically and durably.
 pub fn replace_file(file_system: &dyn FileSystem, name: &str, bytes: &[u8]) -> Result<()> {
     let temporary_name = format!("{name}.tmp");

@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 use super::frame::ANCHORED_OVERHEAD_LEN;
 use super::record::MAX_BLOB_LEN;
 use super::segments::Segments;
-use crate::{Result, StorageError, get_final_name, read_document, write_document};
+use crate::document::update_document;
+use crate::{Result, StorageError, get_final_name, read_document};
 
 pub const FILE_NAME: &str = "archive-checksums";
 const FORMAT_VERSION: u32 = 1;
@@ -244,7 +245,7 @@ impl SpanTable {
     }
 
     fn write_file(&self, name: &str, content: &impl Serialize) -> Result<()> {
-        write_document(&*self.segments.file_system, name, FORMAT_VERSION, &encode(content))
+        update_document(&*self.segments.file_system, name, FORMAT_VERSION, &encode(content))
     }
 }
 

@@ -6,7 +6,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Parser;
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use leafsign_client::{BatchRequest, Client, ClientConfig};
+use leafsign_protocol::http::CreateKeyBody;
 use leafsign_testkit::ageing::run_with_cold_files;
 use leafsign_testkit::cluster::{Cluster, ClusterBuilder};
 use tokio::time::Instant;
@@ -14,6 +16,7 @@ use tokio::time::Instant;
 const BATCH_LEN: usize = 100;
 /// These fill a chunk, so that no retried request is among the latest, which a replica has in memory.
 const LATER_COUNT: usize = 130_000;
+const KEY_CONCURRENCY: usize = 60;
 const QUIET_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Signs requests on one signer, restarts the replicas, and retries the requests in random order with
@@ -28,6 +31,9 @@ struct Args {
     /// Each has one batch of 100 in flight
     #[arg(long, default_value_t = 16)]
     job_count: usize,
+    /// A last row has the quiet team alone beside this many unused keys; the limit is 99,998
+    #[arg(long, default_value_t = 0)]
+    key_count: usize,
     /// Seconds per row
     #[arg(long, default_value_t = 8)]
     duration: u32,
@@ -47,8 +53,8 @@ fn main() -> Result<()> {
         runtime.block_on(try_join_all(jobs))?;
     }
     // This empties their caches of recent requests.
+    cluster.get_ledger(0).wait_for_checkpoint();
     for node in &cluster.ledgers {
-        node.wait_for_checkpoint();
         node.restart();
         cluster.wait_until_ready();
     }
@@ -77,7 +83,26 @@ fn main() -> Result<()> {
     run_with_cold_files(&cluster, "archive-", || measure_row("cold-retries", &numbers))??;
     // The signer and the disk have other costs than the index, which the same load of new requests shows.
     let new_numbers = Vec::from_iter(numbers.iter().map(|it| it + numbers.len() + LATER_COUNT));
-    measure_row("new-requests", &new_numbers)
+    measure_row("new-requests", &new_numbers)?;
+    if args.key_count > 0 {
+        let start_time = Instant::now();
+        runtime.block_on(create_keys(&cluster.create_client(), args.key_count))?;
+        println!("{} keys took {:.0?}", args.key_count, start_time.elapsed());
+        measure_row("many-keys", &[])?;
+    }
+    Ok(())
+}
+
+async fn create_keys(admin: &Client, key_count: usize) -> Result<()> {
+    let create_key = async |index| {
+        let (name, params) = (format!("unused-{index}"), Some("h5w1".into()));
+        admin
+            .create_key(&CreateKeyBody { name, params, ..CreateKeyBody::default() })
+            .await
+            .map(drop)
+    };
+    let results = stream::iter(0..key_count).map(create_key).buffer_unordered(KEY_CONCURRENCY);
+    Ok(results.try_collect().await?)
 }
 
 /// Creates a key and a team with `name`, and returns the team's client for one signer.

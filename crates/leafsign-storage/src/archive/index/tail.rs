@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::terms::{Table, ZONE_LEN, mix_bits};
 use super::{Placeholder, Run};
-use crate::{FileSystem, Result, StorageError, read_document, write_document};
+use crate::document::update_document;
+use crate::{FileSystem, Result, StorageError, read_document};
 
 /// Release 0.3.0 removes every `archive-index-*` file but its runs when it opens the archive.
 /// So this file never outlasts a history that that release replaces.
@@ -90,7 +91,7 @@ impl TailWriter {
     pub fn write_pending(&self, file_system: &dyn FileSystem) -> Result<()> {
         let _guard = self.file_lock.lock();
         let Some(tail) = self.pending.lock().take() else { return Ok(()) };
-        write_document(file_system, FILE_NAME, FORMAT_VERSION, &leafsign_protocol::encode(&tail))
+        update_document(file_system, FILE_NAME, FORMAT_VERSION, &leafsign_protocol::encode(&tail))
     }
 
     /// Durably writes the index of `run` for `range`, unless the file covers that. Call it before the

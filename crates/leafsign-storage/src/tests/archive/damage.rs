@@ -235,3 +235,16 @@ fn rebuilds_only_the_run_whose_footer_is_damaged_or_whose_file_is_missing() {
         check_bindings(&archive, 1500, 1);
     }
 }
+
+#[test]
+fn idle_checkpoint_writes_a_file_only_if_it_is_damaged() {
+    let (disk, len) = create_filled_disk(3);
+    let mut archive = open_archive(&disk, len).unwrap();
+    let expected = read_file(&disk, TAIL_FILE);
+    disk.set_capacity(Some(disk.get_used_len()));
+    fill_archive(&mut archive, 0..0);
+    disk.set_capacity(None);
+    disk.flip_bit(TAIL_FILE, 200);
+    fill_archive(&mut archive, 0..0);
+    assert_eq!(read_file(&disk, TAIL_FILE), expected);
+}
