@@ -46,6 +46,12 @@ pub struct AgeOptions {
     pub copies_indexes: bool,
 }
 
+impl AgeOptions {
+    pub fn get_binding_count(&self) -> u64 {
+        (self.years * BINDINGS_PER_YEAR) as u64
+    }
+}
+
 /// What [`age_data_directories`] has written. Its `Display` says what is synthetic.
 pub struct AgeReport {
     pub real_binding_count: u64,
@@ -86,6 +92,21 @@ pub fn age_cluster(cluster: &Cluster, options: &AgeOptions) -> Result<AgeReport>
     let report = age_data_directories(&directories, options)?;
     restart_replicas();
     Ok(report)
+}
+
+/// Returns the bytes of the first replica's segments, of its indexes and checksums, and of its leaf hashes.
+pub fn measure_archive_len(cluster: &Cluster) -> Result<[u64; 3]> {
+    let (directory, mut lens) = (&cluster.get_ledger(0).data_dir, [0; 3]);
+    for name in list_archive_files(directory)? {
+        let kind_index = match Archive::parse_segment_name(&name) {
+            Some(_) => 0,
+            None if name.starts_with("archive-") => 1,
+            None => 2,
+        };
+        // A merge can remove a file meanwhile.
+        lens[kind_index] += directory.join(name).metadata().map_or(0, |metadata| metadata.len());
+    }
+    Ok(lens)
 }
 
 /// Removes the replicas' synced files whose names start with `prefix` from the page cache.
@@ -146,7 +167,7 @@ pub fn age_data_directories(directories: &[PathBuf], options: &AgeOptions) -> Re
     let archive = Archive::open(file_systems[0].clone(), &storage_options, checkpoint.archive_len)?;
     let real_counts = count_bindings(&archive)?;
     ensure!(!real_counts.is_empty(), "the checkpoint's archive has no binding");
-    let simulated_binding_count = (options.years * BINDINGS_PER_YEAR) as u64;
+    let simulated_binding_count = options.get_binding_count();
     let history = SyntheticHistory {
         archive_len: archive.len() + simulated_binding_count * options.bytes_per_binding,
         binding_counts: distribute_bindings(&real_counts, simulated_binding_count, options),

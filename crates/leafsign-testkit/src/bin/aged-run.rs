@@ -8,7 +8,7 @@ use clap::Parser;
 use leafsign_bench::traffic::TrafficOptions;
 use leafsign_lms::{HashFamily, KeyParams};
 use leafsign_protocol::TokenHash;
-use leafsign_testkit::ageing::{AgeOptions, age_cluster, run_with_cold_files};
+use leafsign_testkit::ageing::{AgeOptions, age_cluster, measure_archive_len, run_with_cold_files};
 use leafsign_testkit::cluster::{Cluster, ClusterBuilder, Node};
 use leafsign_testkit::stand_ins::{Demand, Fleet, StandInConfig, Statistics};
 
@@ -27,6 +27,9 @@ struct Args {
     binary: PathBuf,
     #[command(flatten)]
     age: AgeOptions,
+    /// Bind that many requests instead, to check the synthetic history against a real one
+    #[arg(long = "real")]
+    is_real: bool,
     #[arg(long, default_value_t = 64)]
     keys: usize,
     /// The replicas' `max_filter_len` after the ageing. Scale it as the indexed requests are scaled.
@@ -55,9 +58,13 @@ fn main() -> Result<()> {
         node.edit_config([("max_filter_len", (*len).into())]);
     }
     let start_time = Instant::now();
-    let report = age_cluster(&cluster, &args.age)?;
+    if args.is_real {
+        fill_ledger(&cluster, &args)?;
+    } else {
+        eprintln!("{}", age_cluster(&cluster, &args.age)?);
+    }
     cluster.wait_for_replicas();
-    eprintln!("{report}\nThat took {:.0?}.", start_time.elapsed());
+    eprintln!("That took {:.0?}.", start_time.elapsed());
     run_with_cold_files(&cluster, "archive-index-", || measure_rows(&cluster, &args, "aged"))?
 }
 
@@ -76,16 +83,37 @@ fn measure_rows(cluster: &Cluster, args: &Args, age_name: &str) -> Result<()> {
     Ok(())
 }
 
+/// Binds as many requests as the synthetic history would have, and restarts the replicas as the ageing does.
 #[tokio::main]
-async fn measure_row(
-    cluster: &Cluster,
-    args: &Args,
-    key_count: usize,
-    demand: Demand,
-) -> Result<()> {
+async fn fill_ledger(cluster: &Cluster, args: &Args) -> Result<()> {
+    let (start_len, mut fleet) =
+        (measure_archive_len(cluster)?, start_fleet(cluster, args, args.keys).await?);
+    let (mut interval, mut count) = (tokio::time::interval(Duration::from_secs(1)), 0);
+    fleet.set_demand(Demand::Window(args.window));
+    while count < args.age.get_binding_count() {
+        count += fleet.take_statistics(&mut interval).await?.latencies_us.len();
+    }
+    let (count, _) = fleet.stop().await?;
+    cluster.get_ledger(0).wait_for_checkpoint();
+    let [record_len, index_len, leaves_len] = measure_archive_len(cluster)?;
+    let divide = |len: u64, start_len: u64| (len as f64 - start_len as f64) / count as f64;
+    eprintln!(
+        "{count} real bindings, each with {:.1} bytes of records, {:.1} of indexes, and {:.1} of leaf hashes that await their check",
+        divide(record_len, start_len[0]),
+        divide(index_len, start_len[1]),
+        divide(leaves_len, start_len[2]),
+    );
+    for node in &cluster.ledgers {
+        node.restart();
+        cluster.wait_for_replicas();
+    }
+    Ok(())
+}
+
+async fn start_fleet(cluster: &Cluster, args: &Args, key_count: usize) -> Result<Fleet> {
     let config_path = cluster.directory().join("signer-0/config.toml");
     let (ledgers, credentials) = leafsign_testkit::load_signer_identity(&config_path)?;
-    let mut fleet = Fleet::start(StandInConfig {
+    Fleet::start(StandInConfig {
         ledgers,
         credentials,
         admin_token_hash: TokenHash::from_token(cluster.admin_token()),
@@ -97,7 +125,17 @@ async fn measure_row(
         hot_key_period: Duration::from_secs(10),
         home_slot: None,
     })
-    .await?;
+    .await
+}
+
+#[tokio::main]
+async fn measure_row(
+    cluster: &Cluster,
+    args: &Args,
+    key_count: usize,
+    demand: Demand,
+) -> Result<()> {
+    let mut fleet = start_fleet(cluster, args, key_count).await?;
     fleet.set_demand(demand);
     let (mut interval, mut total) =
         (tokio::time::interval(Duration::from_secs(1)), Statistics::default());

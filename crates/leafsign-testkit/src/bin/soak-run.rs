@@ -8,7 +8,7 @@ use clap::Parser;
 use leafsign_client::{BatchRequest, Client, Signature};
 use leafsign_protocol::MessageDigest;
 use leafsign_protocol::audit::AuditQuery;
-use leafsign_testkit::ageing::{AgeOptions, age_cluster, evict_files};
+use leafsign_testkit::ageing::{AgeOptions, age_cluster, evict_files, measure_archive_len};
 use leafsign_testkit::cluster::{Cluster, ClusterBuilder, Node};
 use serde_json::Value;
 use tokio::runtime::Runtime;
@@ -208,13 +208,8 @@ async fn measure_audit_lookups(client: &Client, number: usize) -> Result<Duratio
     Ok(max_time)
 }
 
-/// Returns the bytes of the first replica's archive, indexes and leaf hashes.
 fn measure_data_len(cluster: &Cluster) -> Result<u64> {
-    let entries = std::fs::read_dir(&cluster.get_ledger(0).data_dir)?.flatten();
-    let entries = entries
-        .filter(|it| leafsign_storage::Archive::is_own_file(&it.file_name().to_string_lossy()));
-    // A merge can remove a file meanwhile.
-    Ok(entries.flat_map(|entry| entry.metadata()).map(|metadata| metadata.len()).sum())
+    Ok(measure_archive_len(cluster)?.iter().sum())
 }
 
 fn read_max_rss_mb(nodes: &[Node]) -> Result<u64> {
