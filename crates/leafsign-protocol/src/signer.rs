@@ -235,6 +235,7 @@ pub enum ReplicaMessage {
     },
     Tree(TreeMaterial),
     /// The concatenated leaf hashes of whole subtrees. The signer checks them against the summary.
+    /// From wire version 6 they can be empty: the signer then computes all the subtrees that it asked for.
     Leaves {
         tree_id: TreeId,
         first_subtree: u32,

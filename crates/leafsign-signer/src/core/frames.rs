@@ -48,6 +48,11 @@ impl Core {
                 self.handle_public_key(slot, sequence, key, context)
             }
             ReplicaMessage::Tree(material) => self.trees.handle_material(material, context),
+            ReplicaMessage::Leaves { tree_id, first_subtree, leaf_hashes }
+                if leaf_hashes.is_empty() =>
+            {
+                self.handle_deleted_leaves(tree_id, first_subtree)
+            }
             ReplicaMessage::Leaves { tree_id, first_subtree, leaf_hashes } => {
                 for (tree, subtree) in
                     self.trees.leaf_fetches.handle_leaves(tree_id, first_subtree, &leaf_hashes)

@@ -26,6 +26,8 @@ struct Fetch {
     tree: Arc<Tree>,
     retry: Retry,
     deadline: Duration,
+    /// Whether the ledger has deleted the hashes, so that this signer computes the subtree.
+    is_deleted: bool,
 }
 
 impl LeafFetches {
@@ -48,10 +50,30 @@ impl LeafFetches {
         retry.send_if_due(message, replicas, context);
         let deadline = context.time.monotonic + LEDGER_TIMEOUT;
         for subtree_index in subtrees.clone() {
-            let fetch = Fetch { tree: tree.clone(), retry, deadline };
+            let fetch = Fetch { tree: tree.clone(), retry, deadline, is_deleted: false };
             self.fetches.insert(SubtreeId { tree_id: tree.id, subtree_index }, fetch);
         }
         subtrees.len() as u32
+    }
+
+    pub fn is_deleted(&self, id: SubtreeId) -> bool {
+        self.fetches.get(&id).is_some_and(|fetch| fetch.is_deleted)
+    }
+
+    /// Handles a reply without hashes, and returns the subtrees that the signer must compute instead.
+    pub fn record_deletion(&mut self, tree_id: TreeId, first_subtree: u32) -> Vec<SubtreeId> {
+        let [first, last] = [first_subtree, first_subtree | (MAX_RUN_LEAF_COUNT - 1)]
+            .map(|subtree_index| SubtreeId { tree_id, subtree_index });
+        let mark_deleted = |(id, fetch): (&SubtreeId, &mut Fetch)| {
+            fetch.is_deleted = true;
+            *id
+        };
+        self.fetches.range_mut(first..=last).map(mark_deleted).collect()
+    }
+
+    /// Ends the fetch of `id` if the ledger has deleted its hashes, and returns whether it has.
+    pub fn remove_deleted(&mut self, id: SubtreeId) -> bool {
+        self.is_deleted(id) && self.fetches.remove(&id).is_some()
     }
 
     /// Returns the requested subtrees in a reply, not yet compared with the summary.
@@ -85,7 +107,8 @@ impl LeafFetches {
 
     pub fn check_timeouts(&mut self, replicas: &Replicas, context: &mut Context<'_>) {
         self.fetches.retain(|_, fetch| context.time.monotonic < fetch.deadline);
-        for (&SubtreeId { tree_id, subtree_index }, fetch) in &mut self.fetches {
+        let pending = self.fetches.iter_mut().filter(|(_, fetch)| !fetch.is_deleted);
+        for (&SubtreeId { tree_id, subtree_index }, fetch) in pending {
             let message =
                 SignerMessage::FetchLeaves { tree_id, subtrees: subtree_index..subtree_index + 1 };
             fetch.retry.send_if_due(message, replicas, context);

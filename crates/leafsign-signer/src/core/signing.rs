@@ -205,8 +205,9 @@ impl Core {
         }
         // Close to the deadline, as after an election, computing is worth a distant home's round trip.
         let round_trip = self.replicas.get_home_round_trip().unwrap_or_default();
-        let must_compute =
-            !tree.has_stored_leaves() || now.abs_diff(bound.pending.deadline) < 2 * round_trip;
+        let must_compute = !tree.has_stored_leaves()
+            || self.trees.leaf_fetches.is_deleted(subtree_id)
+            || now.abs_diff(bound.pending.deadline) < 2 * round_trip;
         if must_compute && !signing.subtree_permits.contains_key(&subtree_id) {
             if leaf.is_replayed && !bound.is_costly {
                 return signing.queue_request(bound, true);
@@ -267,11 +268,19 @@ impl Core {
                     self.signing.stage.window.cancel(permit);
                 }
                 // The stored leaves are being fetched too. If one is wrong, its neighbors still sign.
-                if !tree.has_stored_leaves() || tree.summary.matches(&subtree) {
+                let is_deleted = self.trees.leaf_fetches.remove_deleted(subtree_id);
+                if is_deleted || !tree.has_stored_leaves() || tree.summary.matches(&subtree) {
                     self.handle_subtree(&tree, subtree, context);
                 }
             }
             Output::Slice(output) => self.tree_jobs.handle_slice(output, context),
+        }
+    }
+
+    /// Makes the requests that wait for deleted leaf hashes compute their subtrees.
+    pub(super) fn handle_deleted_leaves(&mut self, tree_id: TreeId, first_subtree: u32) {
+        for subtree_id in self.trees.leaf_fetches.record_deletion(tree_id, first_subtree) {
+            self.signing.resume_waiters(Dependency::Subtree(subtree_id));
         }
     }
 

@@ -351,8 +351,8 @@ impl Harness {
                 _ => None,
             });
             for (slot, Range { start, end }) in leaf_fetches.iter().cloned() {
-                let leaf_hashes =
-                    self.leaf_hashes[start as usize * 1024..end as usize * 1024].to_vec().into();
+                let stored = self.leaf_hashes.get(start as usize * 1024..end as usize * 1024);
+                let leaf_hashes = stored.unwrap_or_default().to_vec().into();
                 self.deliver(
                     slot,
                     ReplicaMessage::Leaves { tree_id: TREE_ID, first_subtree: start, leaf_hashes },

@@ -120,6 +120,21 @@ fn reports_fetched_leaves_that_contradict_the_summary() {
     ));
 }
 
+#[test]
+fn computes_a_subtree_whose_hashes_the_ledger_has_deleted() {
+    let mut harness = Harness::start_with_tree(10, Some(33));
+    harness.leaf_hashes.clear();
+    harness.sign_once(1, 0);
+    harness.request(1, 40..41);
+    let batch = harness.take_batch();
+    harness.bind(&batch);
+    assert!(harness.sign_all().is_empty());
+    assert!(matches!(
+        harness.sent.pop(),
+        Some((_, SignerMessage::ReportLeaf { leaf_index: 32, .. }))
+    ));
+}
+
 /// Returns a signer that has reported the computed subtree 1, for which call 40 waits.
 fn start_dispute() -> Harness {
     let mut harness = Harness::start_with_tree(20, Some(33));
