@@ -22,6 +22,7 @@ mod head_redirect;
 mod head_transfer;
 mod head_writer;
 mod lineage;
+mod membership;
 mod objects;
 mod placement;
 mod record;
@@ -45,13 +46,16 @@ pub use self::head_redirect::HeadRedirect;
 pub use self::head_transfer::{HeadLocation, HeadSearch, LocationState, advance_transfer};
 pub use self::head_writer::{HeadEvent, HeadState, HeadUpdate, HeadWriter, StoredHead};
 pub use self::lineage::{Format2Fields, Lineage, RecordedSeals, SkippedRange};
+pub use self::membership::{
+    MembershipRevision, StoreMember, StoreMembership, has_majority, list_member_urls,
+};
 pub use self::objects::{
     Content, Object, ObjectAddress, Objects, StoreOperation, StoreRequest, StoreResponse,
     StoreResult,
 };
 pub use self::placement::{
-    MAX_STORE_COUNT, MoveStep, StoreCommandState, StoreLayout, StoreMove, StorePlacement,
-    resolve_url,
+    MAX_STORE_COUNT, MoveStep, StoreChange, StoreCommandState, StoreLayout, StoreMove,
+    StorePlacement, Version4Placement, resolve_url,
 };
 pub use self::record::{
     Record, RecordFormat, RecordedKey, RecordedMark, RecordedSectors, RecordedTerm,

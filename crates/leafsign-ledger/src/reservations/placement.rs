@@ -1,10 +1,13 @@
 //! Which stores hold a ledger's record and heads. The log says so; a configuration file only tells
 //! an empty replica and a cold start.
 
+use std::collections::BTreeMap;
+
 use leafsign_protocol::{Epoch, Slot, SlotSet};
 use leafsign_store::ObjectName;
 use serde::{Deserialize, Serialize};
 
+use super::membership::StoreMember;
 use super::objects::ObjectAddress;
 use super::record::{Record, RecordFormat};
 use super::store_id::{compute_store_id, compute_store_ids};
@@ -25,6 +28,30 @@ pub struct StorePlacement {
     /// The [`set_number`](super::Record::set_number) of the records in `layout`.
     pub set_number: u64,
     pub pending_move: Option<StoreMove>,
+    /// By store ID, the [`nonce`](StoreMember::nonce) of each record in `layout`. An absent one is 0.
+    pub nonces: BTreeMap<u64, u64>,
+    pub change: Option<StoreChange>,
+}
+
+/// The encoding of a [`StorePlacement`] up to cluster version 4.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Version4Placement {
+    layout: StoreLayout,
+    set_number: u64,
+    pending_move: Option<StoreMove>,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub enum StoreChange {
+    /// A write needs a majority of `previous_stores`, and one of the layout's stores.
+    Joint {
+        previous_stores: Vec<StoreMember>,
+        /// Whether this epoch has started the change, and so knows that no record has left it. Another
+        /// destination may then replace the layout's stores.
+        is_revocable: bool,
+    },
+    /// The layout's stores are the only members. No head moves until a majority of them holds that.
+    Final,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
@@ -33,14 +60,12 @@ pub struct StoreMove {
     pub step: MoveStep,
 }
 
-/// A leader carries a step out only once it is applied, and any later leader repeats it.
+/// Only releases up to 0.4.0 start a move with the first two; see `migration/unfinished_move.rs`.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
 pub enum MoveStep {
-    /// A majority of the old records must name the destination, which stops every restore on them.
     Retiring,
-    /// The layout has the destination's records, of which a majority must be written.
     Filling,
-    /// One replica after another transfers its head, and the layout follows.
+    /// One replica after another transfers its head once no [`StoreChange`] is left, and the layout follows.
     MovingHeads,
 }
 
@@ -54,9 +79,31 @@ pub struct StoreCommandState {
     pub unretired_urls: Vec<String>,
 }
 
+impl From<Version4Placement> for StorePlacement {
+    fn from(Version4Placement { layout, set_number, pending_move }: Version4Placement) -> Self {
+        Self { layout, set_number, pending_move, ..Self::default() }
+    }
+}
+
+impl From<StorePlacement> for Version4Placement {
+    fn from(placement: StorePlacement) -> Self {
+        let StorePlacement { layout, set_number, pending_move, nonces, change } = placement;
+        assert!(
+            change.is_none() && nonces.values().all(|nonce| *nonce == 0),
+            "{change:?} or {nonces:?} needs cluster version 5"
+        );
+        Self { layout, set_number, pending_move }
+    }
+}
+
 impl StorePlacement {
-    /// Returns `stored` as a *placeholder*, which belongs to no set, and whose ceilings may be stale.
-    /// It sends a restore to these stores, and shows that its own store has held no later record.
+    /// Returns whether the records or the heads are changing their stores.
+    pub fn is_changing(&self) -> bool {
+        self.pending_move.is_some() || self.change.is_some()
+    }
+
+    /// Returns `stored` as a *placeholder* of format 2, which fences a former store of an earlier release.
+    /// It belongs to no set, and sends a restore to these stores.
     pub fn create_placeholder(&self, stored: &Record, owner: Epoch) -> Record {
         Record {
             owner,
@@ -72,7 +119,11 @@ impl StorePlacement {
     /// Returns the layout in which the heads belong, or `None` while its records are not in use yet.
     pub fn find_head_layout(&self) -> Option<&StoreLayout> {
         match &self.pending_move {
-            Some(StoreMove { destination, step: MoveStep::MovingHeads }) => Some(destination),
+            Some(StoreMove { destination, step: MoveStep::MovingHeads })
+                if self.change.is_none() =>
+            {
+                Some(destination)
+            }
             Some(_) => None,
             None => Some(&self.layout),
         }

@@ -326,6 +326,9 @@ impl LedgerState {
             Decision::CheckCounters(checksum) => {
                 ensure(checksum == self.compute_counter_checksum(), CheckFailure::CountersDiffer)?
             }
+            Decision::PlaceVersion4Stores(placement) => {
+                self.stores.placement = Some(Arc::new((*placement).into()));
+            }
             Decision::PlaceStores(placement) => {
                 self.stores.placement = Some(placement.into());
             }

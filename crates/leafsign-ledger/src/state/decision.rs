@@ -25,7 +25,7 @@ use super::slice::TreeSlice;
 use super::version_4_recovery::{EpochRecord, Receipt};
 use crate::ReplicaError;
 pub use crate::reservations::Seal;
-use crate::reservations::{RecordedControls, RecordedSectors, StorePlacement};
+use crate::reservations::{RecordedControls, RecordedSectors, StorePlacement, Version4Placement};
 use crate::reservations::{RecordedSeals, SkippedRange};
 
 /// The payload of an entry: the leader's clocks, and what it decided since its previous entry.
@@ -139,7 +139,7 @@ pub enum Decision {
     /// The leader's digest of an earlier checkpoint (D4).
     CheckDigest(StateDigest),
     /// Since cluster version 3, like the decisions below.
-    PlaceStores(Box<StorePlacement>),
+    PlaceVersion4Stores(Box<Version4Placement>),
     /// Follows a restore's [`Self::StartEpoch`].
     SetCoveredPosition(Option<LogPosition>),
     /// Moves at most `tree_count` of the key's oldest finished trees to the archive.
@@ -189,6 +189,7 @@ pub enum Decision {
         description: String,
     },
     RewrapSeeds(Box<SeedRewrapping>),
+    PlaceStores(Box<StorePlacement>),
 }
 
 /// What the copies of one change have in common.
@@ -525,9 +526,11 @@ impl Decision {
             | Self::Checkpoint
             | Self::CheckDigest(_)
             | Self::CheckCounters(_) => 0,
-            Self::SetLedgerFull(_) => 5,
+            Self::SetLedgerFull(_) | Self::PlaceStores(_) => 5,
             Self::AnchorPrefix(_) | Self::RewrapSeeds(_) => 5,
-            Self::PlaceStores(_) | Self::SetCoveredPosition(_) | Self::ArchiveTrees { .. } => 3,
+            Self::PlaceVersion4Stores(_)
+            | Self::SetCoveredPosition(_)
+            | Self::ArchiveTrees { .. } => 3,
             Self::RecordEpoch(_)
             | Self::RecordOutcome { .. }
             | Self::SetStoreCommands(_)
@@ -536,6 +539,14 @@ impl Decision {
             | Self::CoverSeals(_) => 4,
             Self::SupplyCertificateHashes(_) | Self::AcceptLostRecords { .. } => 5,
             Self::SetSectors(_) | Self::SetReplicaChanges { .. } => 5,
+        }
+    }
+
+    /// Returns the decision that logs `placement` at `cluster_version`.
+    pub fn from_placement(placement: StorePlacement, cluster_version: u32) -> Self {
+        match cluster_version {
+            ..=4 => Self::PlaceVersion4Stores(Box::new(placement.into())),
+            5.. => Self::PlaceStores(Box::new(placement)),
         }
     }
 

@@ -22,7 +22,9 @@ use super::tokens::Version4Tokens;
 use super::tree_blocks::TreeLayout;
 use super::version_4_recovery::{Receipt, Timeline, Version4Recovery};
 use crate::consensus::Members;
-use crate::reservations::{Lineage, RecordedSeals, StoreCommandState, StorePlacement};
+use crate::reservations::{
+    Lineage, RecordedSeals, StoreCommandState, StorePlacement, Version4Placement,
+};
 use crate::state::{
     AcceptedMark, CeilingId, HashedMap, Header, History, Key, KeyIdentity, KeyIndex, KeyPolicy,
     Leaves, LedgerClock, LedgerState, LoggedRevocations, LoginRules, Operations, RangeQueue,
@@ -58,7 +60,7 @@ struct Version2Fields {
 /// Follows [`Version2Fields`] at versions 3 and 4.
 #[derive(Default, Serialize, Deserialize)]
 struct Version3Fields {
-    placement: Option<Arc<StorePlacement>>,
+    placement: Option<Version4Placement>,
     covered_position: Option<LogPosition>,
     tree_blocks: TreeBlocks,
 }
@@ -152,7 +154,7 @@ pub fn encode_state(state: &LedgerState) -> Bytes {
         unconfirmed_leaves: state.unconfirmed_leaves.clone(),
     };
     let version_3 = Version3Fields {
-        placement: state.stores.placement.clone(),
+        placement: state.stores.placement.as_deref().cloned().map(Into::into),
         covered_position: state.recovery.covered_position,
         tree_blocks: state.tree_blocks.clone(),
     };
@@ -217,7 +219,7 @@ pub fn decode_state(bytes: &[u8], version: u32) -> Result<LedgerState, DecodeErr
         accepted_losses: Default::default(),
         prefix_anchor: None,
         stores: StoreState {
-            placement: version_3.placement,
+            placement: version_3.placement.map(StorePlacement::from).map(Arc::new),
             commands: version_4.store_commands,
             destination_ids: version_2.destination_store_ids,
         },

@@ -139,13 +139,10 @@ impl EntryBuilder {
     }
 
     pub fn place_stores(&mut self, placement: StorePlacement) {
-        let step = placement.pending_move.as_ref().map(|pending_move| pending_move.step);
-        tracing::info!(
-            set_number = placement.set_number,
-            ?step,
-            "placing the record and the heads"
-        );
-        self.decide(Decision::PlaceStores(Box::new(placement)));
+        let StorePlacement { set_number, change, pending_move, .. } = &placement;
+        let is_moving = pending_move.is_some();
+        tracing::info!(set_number, ?change, is_moving, "placing the record and the heads");
+        self.decide(Decision::from_placement(placement, self.state.header.cluster_version));
     }
 
     /// Spends the leaf of `item`, whose batch must then go to [`Self::add_sign_batch`].

@@ -20,7 +20,6 @@ mod logins;
 mod lost_records;
 mod lost_trees;
 mod maintenance;
-mod move_destination;
 mod operations;
 #[cfg(test)]
 mod operations_tests;

@@ -75,12 +75,7 @@ impl Leader {
         }
         let (entry, commands) = (&mut self.entry, &mut self.store_commands);
         commands.fence_former_stores(entry, context);
-        let refill_rule = commands.get_refill_rule();
-        if self.reserving.advance_write(entry, &mut self.certification, context, refill_rule) {
-            store_commands::finish_record_step(entry, summary);
-        }
-        self.store_commands.advance_command(entry, &mut self.reserving, context);
-        store_commands::record_changed_urls(entry, context);
+        commands.advance_records(entry, &mut self.reserving, &mut self.certification, context);
         if summary.placement == entry.get_state().stores.placement {
             self.replica_commands.advance_change(
                 entry,
@@ -270,11 +265,8 @@ impl Leader {
             Request::ChangeStores { are_stores_lost: true, .. } | Request::RetireStore { .. } => {
                 store_commands::refuse_command(entry, origin, REMOVED_STORES_LOST)
             }
-            Request::ChangeStores { destination: None, .. } => {
-                self.store_commands.request_refill(entry, &mut self.reserving, context, origin)
-            }
-            Request::ChangeStores { destination: Some(destination), .. } => {
-                self.store_commands.request_move(entry, context, origin, destination)
+            Request::ChangeStores { destination, .. } => {
+                self.store_commands.request_change(entry, context, origin, destination)
             }
             Request::DeclareStoreDestroyed { url, .. } => {
                 self.store_commands.declare_store_destroyed(entry, origin, &url)

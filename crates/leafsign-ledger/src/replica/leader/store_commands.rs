@@ -2,13 +2,16 @@
 //!
 //! A move is a state machine in the log, so any leader continues it. See [`MoveStep`].
 
+mod move_destination;
+
 use std::time::Duration;
 
 use leafsign_protocol::{Slot, is_mutant};
 
+use self::move_destination::prepare_destination;
 use super::Context;
+use super::certification::Certification;
 use super::entry::EntryBuilder;
-use super::move_destination::prepare_destination;
 use super::replica_commands::find_move_conflict;
 use super::reserving::Reserving;
 use crate::migration::former_stores::{FenceContext, FormerStores};
@@ -33,6 +36,7 @@ const NO_RECORD_MAJORITY: &str = "a majority of the current stores must answer w
 pub(super) struct StoreCommands {
     running: Option<StoreCommand>,
     former_stores: FormerStores,
+    needs_new_write: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -55,10 +59,41 @@ enum CommandKind {
 }
 
 impl StoreCommands {
-    pub fn request_refill(
+    /// Starts a move to `destination`, or without one a refill.
+    pub fn request_change(
+        &mut self,
+        entry: &mut EntryBuilder,
+        context: &mut Context<'_>,
+        origin: Origin,
+        destination: Option<StoreLayout>,
+    ) {
+        match destination {
+            Some(destination) => self.request_move(entry, context, origin, destination),
+            None => self.request_refill(entry, context, origin),
+        }
+    }
+
+    /// Continues the write of the record, and then the change and the command that wait for it.
+    pub fn advance_records(
         &mut self,
         entry: &mut EntryBuilder,
         reserving: &mut Reserving,
+        certification: &mut Certification,
+        context: &mut Context<'_>,
+    ) {
+        if std::mem::take(&mut self.needs_new_write) {
+            reserving.restart_write();
+        }
+        if reserving.advance_write(entry, certification, context, self.get_refill_rule()) {
+            finish_record_step(entry, context.summary);
+        }
+        self.advance_command(entry, reserving, context);
+        record_changed_urls(entry, context);
+    }
+
+    fn request_refill(
+        &mut self,
+        entry: &mut EntryBuilder,
         context: &mut Context<'_>,
         origin: Origin,
     ) {
@@ -69,7 +104,7 @@ impl StoreCommands {
             return refuse_command(entry, origin, NO_RECORD_MAJORITY);
         }
         self.start_command(entry, context, origin, CommandKind::Refill);
-        reserving.restart_write();
+        self.needs_new_write = true;
     }
 
     pub fn request_move(

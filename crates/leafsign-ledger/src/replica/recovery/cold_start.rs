@@ -113,7 +113,7 @@ enum Step {
     /// From this sequence on.
     Reading(u64),
     /// It precedes the claim, which replaces the objects that name the former stores.
-    Fencing(Claim, Fencing),
+    Fencing(Claim, Box<Fencing>),
     ClaimingHeads(Claim),
     ClaimingRecords(Claim),
     /// An emptied store may have been refilled meanwhile, so all are read again from this sequence on.
@@ -336,7 +336,7 @@ impl ColdStart {
                     let fencing = self.create_fencing(attempt, &report.stores, sequence);
                     let claim = self.create_claim(context, plan, report.stores)?;
                     match fencing {
-                        Some(fencing) => Step::Fencing(claim, fencing),
+                        Some(fencing) => Step::Fencing(claim, fencing.into()),
                         None => Step::ClaimingHeads(claim),
                     }
                 }

@@ -54,7 +54,7 @@ impl Fencing {
         let placement = StorePlacement {
             layout: config.get_store_layout(),
             set_number: stores.set_number.unwrap_or(0),
-            pending_move: None,
+            ..Default::default()
         };
         Some(Self { origin: state.header.origin?, placement, urls, min_sequence })
     }

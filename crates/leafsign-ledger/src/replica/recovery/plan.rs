@@ -283,12 +283,12 @@ impl Draft {
             ..self.record
         };
         let placement =
-            StorePlacement { layout, set_number: record.set_number, pending_move: None };
+            StorePlacement { layout, set_number: record.set_number, ..Default::default() };
         let mut decisions = Vec::from_iter(self.seal);
         decisions.extend([
             Decision::StartEpoch(Box::new(start)),
             Decision::RaiseVersion { cluster_version: version },
-            Decision::PlaceStores(Box::new(placement)),
+            Decision::from_placement(placement, version),
         ]);
         decisions.extend(self.decisions);
         let decision_bytes = encode(&decisions).len();

@@ -175,6 +175,7 @@ fn create_log() -> Vec<Entry> {
         Decision::RecordBackup { index: 4, wall_time_ms: 5 },
         Decision::RemoveTokens { token_hashes: vec![token_hash] },
         Decision::RaiseVersion { cluster_version: CLUSTER_VERSION },
+        Decision::PlaceVersion4Stores(Box::default()),
         Decision::PlaceStores(Box::default()),
         Decision::SetLedgerFull(true),
         create_change(AdminEvent::SetKeyRate { key_index: KEY, max_rate: 7, burst: 2048 }),

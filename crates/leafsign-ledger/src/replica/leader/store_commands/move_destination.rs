@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::Context;
-use super::entry::EntryBuilder;
+use crate::replica::leader::Context;
+use crate::replica::leader::entry::EntryBuilder;
 use crate::reservations::{Content, Record, RecordSet, compute_store_ids};
 use crate::state::Header;
 
