@@ -165,9 +165,32 @@ pub struct OperatorCertificate {
 /// A change to the tokens of the team `admin`, which the operator's certificate authorizes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AdminTokenChange {
-    Create { token_hash: TokenHash, role: TokenRole, expires_in_seconds: Option<u64> },
-    Revoke { id: String },
+    Create {
+        token_hash: TokenHash,
+        role: TokenRole,
+        expires_in_seconds: Option<u64>,
+    },
+    Revoke {
+        id: String,
+    },
     RevokeAll,
+    /// `Create` with a label or an owner.
+    CreateProfiled {
+        token_hash: TokenHash,
+        role: TokenRole,
+        expires_in_seconds: Option<u64>,
+        label: Option<String>,
+        owner: Option<String>,
+    },
+}
+
+impl AdminTokenChange {
+    pub fn needs_version_5(&self) -> bool {
+        match self {
+            Self::Create { role, .. } => role.needs_version_5(),
+            change => matches!(change, Self::CreateProfiled { .. }),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

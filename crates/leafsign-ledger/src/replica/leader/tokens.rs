@@ -70,6 +70,10 @@ pub fn decide_admin_token_change(
         AdminTokenChange::Create { token_hash, role, expires_in_seconds } => {
             create(token_hash, role, expires_in_seconds, None, None)
         }
+        AdminTokenChange::CreateProfiled { token_hash, role, expires_in_seconds, label, owner } => {
+            let owner = owner.as_deref().map(Person::from_name).transpose();
+            owner.and_then(|owner| create(token_hash, role, expires_in_seconds, label, owner))
+        }
         AdminTokenChange::Revoke { id } => revoke_token(entry.get_state(), ADMIN_TEAM, &id),
         AdminTokenChange::RevokeAll => unreachable!("`Revocations` decides this change"),
     };

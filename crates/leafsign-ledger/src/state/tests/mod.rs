@@ -1,3 +1,4 @@
+mod approvals;
 mod certificate_hashes;
 mod checks;
 mod contexts;

@@ -18,6 +18,12 @@ pub enum Action {
     Create {
         #[arg(long, default_value = "admin", ignore_case = true)]
         role: RoleName,
+        /// The person who gets the token, as the audit log names them; an approver's token needs one
+        #[arg(long, value_name = "NAME", required_if_eq("role", "approver"))]
+        owner: Option<String>,
+        /// What the token is for
+        #[arg(long, value_name = "TEXT")]
+        label: Option<String>,
         /// Lifetime such as 30m or 90d
         #[arg(long, default_value = "12h", value_name = "DURATION", value_parser = parse_duration_seconds)]
         expires_in: u64,
@@ -39,17 +45,24 @@ pub enum Action {
 
 pub async fn run(action: Action, options: &GlobalOptions) -> anyhow::Result<()> {
     match action {
-        Action::Create { role, expires_in, operator } => {
+        Action::Create { role, owner, label, expires_in, operator } => {
             let token = generate_token();
             let token_hash = TokenHash::from_token(&token);
             let (role, expires_in_seconds) = (role.into(), Some(expires_in));
             let id = token_hash.to_token_id();
-            send_change(
-                &operator,
-                AdminTokenChange::Create { token_hash, role, expires_in_seconds },
-            )
-            .await
-            .with_context(|| format!("cannot create token {id}"))?;
+            let change = match (&owner, &label) {
+                (None, None) => AdminTokenChange::Create { token_hash, role, expires_in_seconds },
+                _ => AdminTokenChange::CreateProfiled {
+                    token_hash,
+                    role,
+                    expires_in_seconds,
+                    label,
+                    owner,
+                },
+            };
+            send_change(&operator, change)
+                .await
+                .with_context(|| format!("cannot create token {id}"))?;
             eprintln!(
                 "created token {id} with the role {}; it expires in {expires_in} s",
                 role.as_str()
@@ -73,6 +86,14 @@ pub async fn run(action: Action, options: &GlobalOptions) -> anyhow::Result<()> 
 async fn send_change(options: &OperatorOptions, change: AdminTokenChange) -> anyhow::Result<()> {
     let operator = options.connect().await?;
     let operation_id = operator.create_operation_id(&change).await?;
+    if change.needs_version_5() {
+        // A replica of release 0.4.0 cannot decode the request.
+        let mut statuses = operator.get_statuses().await.into_iter().flatten();
+        anyhow::ensure!(
+            statuses.any(|status| status.cluster_version >= 5),
+            "this role, --owner and --label need cluster version 5; finish the upgrade"
+        );
+    }
     let create_request =
         || OperatorRequest::ChangeAdminTokens { operation_id, change: change.clone() };
     operator.call_cluster(create_request).await.map(drop)

@@ -1,0 +1,91 @@
+//! People's logins, and what a team can do with its own tokens.
+
+use serde_json::{Value, json};
+
+use super::fixture::ReleaseCluster;
+
+#[test]
+fn a_person_logs_in_on_a_device_and_gets_the_role_of_a_group() {
+    let cluster = ReleaseCluster::start();
+    let (provider, login) = (&cluster.provider, "leafsign --config no-token.toml login --device");
+    let id_token = provider.issue_person_token("alice", &["security", "platform"]);
+    provider.set_token_replies([
+        json!({ "error": "authorization_pending" }),
+        json!({ "id_token": id_token }),
+    ]);
+    let prompt = cluster.run_shell(&format!("{login} --role manager 2>&1 > alice"));
+    assert!(
+        prompt.contains("https://provider.example/device") && prompt.contains("WDJB-MJHT"),
+        "{prompt}"
+    );
+    let alice = "LEAFSIGN_TOKEN=$(cat alice) leafsign";
+    let token: Value =
+        serde_json::from_str(&cluster.run_shell(&format!("{alice} --json token status"))).unwrap();
+    assert_eq!(
+        [&token["team"], &token["role"], &token["owner"]],
+        ["admin", "manager", "alice@acme.example"]
+    );
+
+    cluster.run_shell(&format!(
+        "{alice} token create boot --label 'nightly build' > nightly
+        LEAFSIGN_TOKEN=$(cat nightly) leafsign sign --key key a"
+    ));
+    let token = &cluster.run_json("token list boot")["tokens"][0];
+    assert_eq!([&token["label"], &token["owner"]], ["nightly build", "alice@acme.example"]);
+    let records = cluster.run_json("audit search --file a")["records"].clone();
+    assert_eq!(records[0]["binding"]["claims"]["person"], "alice@acme.example");
+
+    provider.set_token_replies([json!({ "error": "access_denied" })]);
+    cluster.assert_failure(login, 1, "access_denied");
+    for (id_token, expected) in [
+        (id_token, "several teams"),
+        (provider.issue_person_token("mallory", &["staff", "security-guests"]), "no login rule"),
+        (provider.issue_token(json!({ "sub": "job", "groups": ["security"] })), "names no person"),
+    ] {
+        cluster.assert_failure(
+            &format!("{} login", ReleaseCluster::format_command(&id_token)),
+            1,
+            expected,
+        );
+    }
+    cluster.run_json("login-rule delete managers");
+    cluster.assert_failure(&format!("{alice} key list"), 1, "HTTP 401");
+}
+
+#[test]
+fn a_team_reads_its_status_and_rotates_and_revokes_its_tokens() {
+    let cluster = ReleaseCluster::start();
+    let use_token = |file: &str| format!("LEAFSIGN_TOKEN=$(cat {file}) leafsign");
+    let [maintainer, old, new, leaked] = ["maintainer", "old", "new", "leaked"].map(use_token);
+    cluster.run_shell(&format!(
+        "leafsign token create boot --role maintainer > maintainer
+        {maintainer} token create boot --label build --expires-in 90d > old
+        {maintainer} token create boot > leaked; {old} team status boot | grep key
+        {old} --json token status > before; {old} token rotate > new; {new} --json token status > after
+        {new} sign --key key a; {maintainer} sign --key key b; {maintainer} token list boot | grep build"
+    ));
+    let [before, after] = ["before", "after"]
+        .map(|name| serde_json::from_slice::<Value>(&cluster.read_file(name)).unwrap());
+    assert_ne!(before["id"], after["id"]);
+    assert_eq!(
+        [&before["expires_at_ms"], &before["label"]],
+        [&after["expires_at_ms"], &after["label"]]
+    );
+    for command in [
+        format!("{new} team status security"),
+        format!("{new} token list boot"),
+        format!("{new} token revoke - < leaked"),
+        format!("{maintainer} token create security"),
+        format!("{maintainer} token create admin"),
+        format!("{maintainer} token create boot --role approver"),
+        format!("{maintainer} team update boot --leaf-quota 9"),
+    ] {
+        cluster.assert_failure(&command, 1, "HTTP 403");
+    }
+    cluster.run_shell(&format!(
+        "{leaked} token revoke - < leaked; {maintainer} token revoke - < new; {maintainer} token revoke-self"
+    ));
+    for leafsign in [maintainer, old, new, leaked] {
+        cluster.assert_failure(&format!("{leafsign} key list"), 1, "HTTP 401");
+    }
+}
