@@ -7,6 +7,7 @@ mod api_fairness;
 mod api_fixture;
 mod api_identifiers;
 mod api_limits;
+mod approvals;
 mod archive;
 mod attribution;
 mod backups;
