@@ -4,11 +4,16 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use base64::Engine as _;
+use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, Method, header};
 use leafsign_client::{Attempt, BatchRequest, Client, ClientConfig, Error};
 use leafsign_protocol::Attributes;
-use leafsign_protocol::http::ANNOTATIONS_HEADER;
+use leafsign_protocol::http::{
+    ANNOTATIONS_HEADER, SignBatchBody, SignBatchItem, SignBatchReply, SignBatchResult,
+};
+use leafsign_protocol::limits::BATCH_TIME_PER_REQUEST;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
@@ -33,7 +38,8 @@ pub struct Caller {
     logins: Arc<Logins>,
     library_client: Client,
     http1_client: PlainClient,
-    http2_client: PlainClient,
+    /// With HTTP/2, unless the kind of client says otherwise.
+    kept_client: PlainClient,
     /// It keeps no connection.
     one_shot_client: PlainClient,
     _stop: oneshot::Sender<()>,
@@ -64,14 +70,19 @@ impl Caller {
             PlainClient::new(config, version, keeps_connections, options.max_attempt_count)
         };
         let one_shot_version = match options.client {
-            ClientKind::Http1 => HttpVersion::Http1,
+            ClientKind::Http1 | ClientKind::Http1Unqueued => HttpVersion::Http1,
+            _ => HttpVersion::Http2,
+        };
+        let kept_version = match options.client {
+            ClientKind::Http1Unqueued => HttpVersion::Http1Unqueued,
+            ClientKind::Http2DefaultWindows => HttpVersion::Http2DefaultWindows,
             _ => HttpVersion::Http2,
         };
         Ok(Arc::new(Self {
             runtime: handle,
             library_client,
             http1_client: create_client(HttpVersion::Http1, true)?,
-            http2_client: create_client(HttpVersion::Http2, true)?,
+            kept_client: create_client(kept_version, true)?,
             one_shot_client: create_client(one_shot_version, false)?,
             workload,
             options,
@@ -92,8 +103,11 @@ impl Caller {
             _ if is_mixed && call.first_sequence.is_multiple_of(HTTP1_INTERVAL) => {
                 &self.http1_client
             }
-            _ => &self.http2_client,
+            _ => &self.kept_client,
         };
+        if self.options.batch_len > 1 {
+            return Box::pin(self.send_plain_batch(client, call, &job)).await;
+        }
         let request = match self.create_plain_request(call, &job, Method::POST, "/sign") {
             Ok(request) => request,
             Err(error) => return (vec![Err(error.to_string())], Vec::new()),
@@ -123,9 +137,10 @@ impl Caller {
             headers: HeaderMap::new(),
             body: Bytes::new(),
             avoided_endpoint: call.earlier_endpoint,
+            extra_time: BATCH_TIME_PER_REQUEST * (self.options.batch_len as u32 - 1),
         };
         request.headers.insert(header::AUTHORIZATION, format!("Bearer {}", job.token).try_into()?);
-        if request.method == Method::POST {
+        if suffix == "/sign" {
             let (BatchRequest { request_id, message }, annotations) =
                 self.create_request(call.first_sequence, job);
             request.body = message;
@@ -138,6 +153,29 @@ impl Caller {
             }
         }
         Ok(request)
+    }
+
+    async fn send_plain_batch(
+        &self,
+        client: &PlainClient,
+        call: Call,
+        job: &Job<String>,
+    ) -> CallResult {
+        let batch_len = self.options.batch_len;
+        let mut request = match self.create_plain_request(call, job, Method::POST, "/sign-batch") {
+            Ok(request) => request,
+            Err(error) => return (vec![Err(error.to_string()); batch_len], Vec::new()),
+        };
+        let items = (call.first_sequence..).take(batch_len).map(|sequence| {
+            let (BatchRequest { request_id, message }, annotations) =
+                self.create_request(sequence, job);
+            SignBatchItem { request_id, message: BASE64.encode(message), annotations }
+        });
+        let body = serde_json::to_vec(&SignBatchBody { requests: items.collect() });
+        request.body = body.expect("a batch has a JSON encoding").into();
+        let (result, attempts) = client.send_request(&request).await;
+        let results = result.and_then(|body| decode_batch_reply(&body, batch_len));
+        (results.unwrap_or_else(|cause| vec![Err(cause); batch_len]), attempts)
     }
 
     fn create_request(&self, sequence: u64, job: &Job<String>) -> (BatchRequest, Attributes) {
@@ -174,6 +212,20 @@ impl Caller {
         let results = results.into_iter().map(|result| Ok(result.map_err(format_cause)?.bytes));
         (results.collect(), reply.attempts)
     }
+}
+
+fn decode_batch_reply(body: &[u8], batch_len: usize) -> Result<Vec<Result<Bytes, String>>, String> {
+    let SignBatchReply { results } =
+        serde_json::from_slice(body).map_err(|error| format!("invalid reply: {error}"))?;
+    if results.len() != batch_len {
+        return Err(format!("the reply has {} results, expected {batch_len}", results.len()));
+    }
+    Ok(Vec::from_iter(results.into_iter().map(|result| match result {
+        SignBatchResult::Signed(body) => {
+            BASE64.decode(body.signature).map(Bytes::from).map_err(|error| error.to_string())
+        }
+        SignBatchResult::Failed { error } => Err(format!("{:?} within a batch", error.code)),
+    })))
 }
 
 /// Leaves times and endpoints out, so that the report can count equal causes.

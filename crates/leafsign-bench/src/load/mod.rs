@@ -5,6 +5,7 @@
 
 mod arrivals;
 mod callers;
+mod connector;
 mod logins;
 mod options;
 mod plain;
@@ -66,11 +67,6 @@ pub async fn run_load(
 ) -> Result<()> {
     // The longest name must also fit into the annotation `file`.
     check_request_id(&format!("{}.bin", format_request_id(&options.id_prefix, u64::MAX)))?;
-    ensure!(
-        options.batch_len == 1
-            || options.client == ClientKind::Library && options.new_connection_share == 0.0,
-        "only the library's client sends batches, on kept connections"
-    );
     let admin = Client::new(config.clone())?;
     if options.traffic.has_static_tokens {
         return offer_load(config, &admin, workload, options, None, history_path).await;

@@ -12,13 +12,20 @@ use crate::workload::Workload;
 /// The calls per second that keep a caller's thread about a third busy.
 const KEPT_CONNECTION_RATE_PER_THREAD: f64 = 4000.0;
 const NEW_CONNECTION_RATE_PER_THREAD: f64 = 400.0;
+const HTTP1_RECONNECT_SHARE: f64 = 0.2;
 
 /// What makes the calls. All but the library are plain HTTP clients without a retry budget.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum ClientKind {
     Library,
+    /// An attempt that finds no idle connection opens one, and meanwhile queues for any that becomes idle,
+    /// as in Go and hyper.
     Http1,
+    /// Such an attempt waits only for its own connection, as in Python, Node and nginx.
+    Http1Unqueued,
     Http2,
+    /// HTTP/2 with the flow-control windows of RFC 9113, as Node has by default.
+    Http2DefaultWindows,
     /// HTTP/2, some HTTP/1.1, and some reads of a key's status.
     Mixed,
 }
@@ -42,7 +49,7 @@ pub struct LoadOptions {
     pub hot_key_period: Duration,
     /// Share of the calls that repeat an earlier call, on another signer.
     pub retry_share: f64,
-    /// Above 1, calls use `sign-batch`, which only the library sends.
+    /// Above 1, calls use `sign-batch`. A plain client gets the reply in JSON.
     pub batch_len: usize,
     pub client: ClientKind,
     pub traffic: TrafficOptions,
@@ -102,7 +109,10 @@ impl LoadOptions {
     }
 
     pub(super) fn count_caller_threads(&self) -> usize {
-        let new_rate = self.rate * self.new_connection_share;
+        // An open loop of HTTP/1.1 opens a connection whenever its replies are late.
+        let is_http1 = matches!(self.client, ClientKind::Http1 | ClientKind::Http1Unqueued);
+        let min_share = if is_http1 && self.window.is_none() { HTTP1_RECONNECT_SHARE } else { 0.0 };
+        let new_rate = self.rate * self.new_connection_share.max(min_share);
         let thread_count = new_rate / NEW_CONNECTION_RATE_PER_THREAD
             + (self.rate - new_rate)
                 / self.batch_len.isqrt() as f64

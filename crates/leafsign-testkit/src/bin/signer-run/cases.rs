@@ -17,6 +17,7 @@ use leafsign_testkit::cluster::Cluster;
 use tokio::runtime::Runtime;
 
 use crate::Args;
+use crate::campaign;
 use crate::usage::{Counters, measure_leaf_us};
 
 /// In which the generator creates its login rules and logs in.
@@ -39,8 +40,13 @@ pub enum Case {
     Idle,
     Kept(f64),
     Step(f64),
+    Campaign(f64),
     Saturated,
+    Http1,
+    Http1Queued,
+    DefaultWindows,
     Batch,
+    JsonBatch,
     NewConnections,
     Overload(f64),
 }
@@ -50,8 +56,8 @@ pub struct Fixture<'a> {
     pub runtime: Runtime,
     pub config: ClientConfig,
     pub workload: Arc<Workload>,
-    /// The rate of the latest closed loop, and its share of new connections.
-    pub capacity: Option<(f64, f64)>,
+    /// The rate of the latest closed loop, and its options.
+    pub capacity: Option<(f64, LoadOptions)>,
     pub cluster: Cluster,
 }
 
@@ -63,8 +69,11 @@ pub fn print_header() {
 
 impl Fixture<'_> {
     pub fn run_case(&mut self, case: Case) -> Result<()> {
-        self.wait_for_trees()?;
         let duration = Duration::from_secs(self.args.seconds);
+        let params = KeyParams::parse(&self.args.params, HashFamily::Sha256)?;
+        let campaign_key = matches!(case, Case::Campaign(_))
+            .then(|| campaign::create_key(&self.cluster, self.args, params));
+        self.wait_for_trees()?;
         let create_load = |rate| LoadOptions {
             traffic: self.args.traffic,
             retry_share: 0.0,
@@ -79,15 +88,26 @@ impl Fixture<'_> {
         let loads = match case {
             Case::Idle => return self.print_idle_usage(duration),
             Case::Kept(rate) => vec![create_load(rate)],
-            Case::Step(rate) => {
+            Case::Step(rate) | Case::Campaign(rate) => {
                 vec![LoadOptions {
                     new_connection_share: NEW_CONNECTION_SHARE,
                     ..create_load(rate)
                 }]
             }
             Case::Saturated => vec![close_loop(CLOSED_LOOP_WINDOW)],
-            Case::Batch => {
+            Case::Http1 | Case::Http1Queued => {
+                let is_queued = matches!(case, Case::Http1Queued);
+                let client = if is_queued { ClientKind::Http1 } else { ClientKind::Http1Unqueued };
+                vec![LoadOptions { client, ..close_loop(CLOSED_LOOP_WINDOW / 2) }]
+            }
+            Case::DefaultWindows => {
+                let client = ClientKind::Http2DefaultWindows;
+                vec![LoadOptions { client, ..close_loop(CLOSED_LOOP_WINDOW) }]
+            }
+            Case::Batch | Case::JsonBatch => {
+                let is_json = matches!(case, Case::JsonBatch);
                 vec![LoadOptions {
+                    client: if is_json { ClientKind::Http2 } else { ClientKind::Library },
                     batch_len: BATCH_LEN,
                     ..close_loop(2 * CLOSED_LOOP_WINDOW / BATCH_LEN)
                 }]
@@ -97,12 +117,16 @@ impl Fixture<'_> {
                 vec![LoadOptions { new_connection_share: 1.0, rate: load.rate / 4.0, ..load }]
             }
             Case::Overload(factor) => {
-                let (capacity, new_connection_share) =
-                    self.capacity.context("`overload` must follow a closed loop")?;
+                let (capacity, closed_loop) =
+                    self.capacity.as_ref().context("`overload` must follow a closed loop")?;
                 let create_plain_load = |label: &str, factor: f64| LoadOptions {
                     label: label.into(),
-                    client: ClientKind::Http2,
-                    new_connection_share,
+                    client: match closed_loop.client {
+                        ClientKind::Library => ClientKind::Http2,
+                        client => client,
+                    },
+                    batch_len: closed_loop.batch_len,
+                    new_connection_share: closed_loop.new_connection_share,
                     max_attempt_count: OVERLOAD_ATTEMPT_COUNT,
                     ..create_load(factor * capacity)
                 };
@@ -111,15 +135,20 @@ impl Fixture<'_> {
                 vec![normal, create_plain_load("excess", factor - NORMAL_LOAD)]
             }
         };
-        let closed_loop_share = loads[0].window.map(|_| loads[0].new_connection_share);
-        let params = KeyParams::parse(&self.args.params, HashFamily::Sha256)?;
+        let closed_loop = loads[0].window.map(|_| loads[0].clone());
         let leaf_us = measure_leaf_us(params.bottom(), &self.args.cores);
+        let campaign = campaign_key
+            .map(|key| campaign::start_command(&self.cluster, &key, SET_UP_TIME, duration));
         let (rates, report) = self.offer_loads(loads, duration)?;
         print_row(case, rates, leaf_us, &report);
-        if let Some(share) = closed_loop_share {
-            self.capacity = Some((rates.signature_count, share));
-        } else if let (Case::Overload(_), Some((capacity, _))) = (case, self.capacity) {
-            print_overload(&report, capacity, self.args.seconds as i64);
+        if let Some(campaign) = campaign {
+            let share = rates.signature_count * leaf_us / 1e4 / core_count as f64;
+            let usage = campaign.join().expect("the campaign's thread does not panic")?;
+            println!("    {share:.0}% of the roofline; {usage}");
+        } else if let Some(closed_loop) = closed_loop {
+            self.capacity = Some((rates.signature_count, closed_loop));
+        } else if let (Case::Overload(_), Some((capacity, _))) = (case, &self.capacity) {
+            print_overload(&report, *capacity, self.args.seconds as i64);
         }
         if self.args.series {
             print!("{}", report.format_seconds());
@@ -219,10 +248,15 @@ impl FromStr for Case {
         Ok(match (name, number.parse()) {
             ("kept", Ok(rate @ 1.0..1e7)) => Self::Kept(rate),
             ("step", Ok(rate @ 1.0..1e7)) => Self::Step(rate),
+            ("campaign", Ok(rate @ 1.0..1e7)) => Self::Campaign(rate),
             ("overload", Ok(factor @ 1.0..100.0)) => Self::Overload(factor),
             _ if text == "idle" => Self::Idle,
             _ if text == "saturated" => Self::Saturated,
+            _ if text == "http1" => Self::Http1,
+            _ if text == "http1-queued" => Self::Http1Queued,
+            _ if text == "default-windows" => Self::DefaultWindows,
             _ if text == "batch" => Self::Batch,
+            _ if text == "json-batch" => Self::JsonBatch,
             _ if text == "new-connections" => Self::NewConnections,
             _ => bail!("{text:?} is no case; see --help"),
         })

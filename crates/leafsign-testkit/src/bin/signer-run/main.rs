@@ -1,6 +1,7 @@
 //! Measures pinned signers through HTTPS and the ledger, against the hashing roofline of their cores.
 //! Linux only; it pins with `taskset`.
 
+mod campaign;
 mod cases;
 mod usage;
 
@@ -30,8 +31,9 @@ struct Args {
     #[arg(value_name = "BINARY", required = true)]
     variants: Vec<String>,
     /// In order: `idle`; `kept:RATE` on kept connections; `step:RATE` with a tenth on new ones;
-    /// `saturated`, `batch` or `new-connections` in a closed loop; `overload:FACTOR` times the rate of
-    /// the closed loop before it
+    /// `campaign:RATE`, which is that step beside `leafsign sign-batch`; `saturated`, `http1`,
+    /// `http1-queued`, `default-windows`, `batch`, `json-batch` or `new-connections` in a closed loop; `overload:FACTOR`
+    /// times the rate of the closed loop before it, from plain clients of its kind
     #[arg(
         long,
         value_delimiter = ',',
