@@ -123,7 +123,8 @@ async fn serve_streams(
                     if let Poll::Ready(Err(_)) = shedding.poll_refusals(context) {
                         return Poll::Ready(Ok(()));
                     }
-                    refusals.schedule_wakeup(context, shedding.get_due_times());
+                    let window_bytes = shedding.get_peak_window_bytes();
+                    refusals.schedule_wakeup(context, shedding.get_due_times(), window_bytes);
                     return Poll::Pending;
                 }
             };

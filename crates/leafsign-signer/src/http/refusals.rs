@@ -24,6 +24,9 @@ use crate::metered_socket::is_reading_limited;
 const BATCH_INTERVAL: Duration = REFUSAL_DELAY.checked_div(10).unwrap();
 /// With this many refusals waiting, more are likely enough to look for them in each request.
 const MIN_SHEDDING_COUNT: usize = 4;
+/// A pause leaves the client's window updates unread, so it would limit a connection to one window per
+/// `BATCH_INTERVAL`. This window carries 12,000 signatures of a default key per second.
+const MIN_PAUSED_WINDOW_BYTES: u32 = 1 << 20;
 /// The memory of a stream whose head and body were dropped.
 const STREAM_BYTES: u64 = 512;
 
@@ -81,11 +84,12 @@ impl<'a> RefusalQueue<'a> {
 
     /// Ends a poll of the connection. It pauses one that has a new refusal, but only once its socket is
     /// empty: requests that wait there could not be refused in time. `shed_times` are the due times of
-    /// the first and the last request that was shed.
+    /// the first and the last request that was shed. `window_bytes` is the client's connection window.
     pub fn schedule_wakeup(
         &mut self,
         context: &mut Context<'_>,
         shed_times: Option<(Instant, Instant)>,
+        window_bytes: u32,
     ) {
         let own_times =
             self.streams.front().zip(self.streams.back()).map(|(first, last)| (first.0, last.0));
@@ -96,8 +100,9 @@ impl<'a> RefusalQueue<'a> {
             self.timer = None;
             return;
         };
-        self.is_paused =
-            !is_reading_limited() && self.paused_for.replace(last_due_at) < Some(last_due_at);
+        self.is_paused = !is_reading_limited()
+            && window_bytes >= MIN_PAUSED_WINDOW_BYTES
+            && self.paused_for.replace(last_due_at) < Some(last_due_at);
         let now = Instant::now();
         // A refusal that is overdue waits for room in the socket.
         let deadline =

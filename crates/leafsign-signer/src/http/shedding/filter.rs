@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use tokio::io::ReadBuf;
@@ -15,13 +16,19 @@ use super::frames::{
     RST_STREAM, SETTINGS, WINDOW_UPDATE, append_frame,
 };
 use super::head::Head;
+use super::recent::RecentRefusals;
 
 const PREFACE_LEN: usize = 24;
 /// The window of a connection and of a stream before any frame changes it.
 const DEFAULT_WINDOW_BYTES: u32 = 65_535;
 const INITIAL_WINDOW_SETTING: [u8; 2] = [0, 4];
-/// The most that `h2` holds of the client's connection window. It gets more below half of this.
+/// The most that `h2` holds of the client's connection window. It gets more below half of its limit.
 const MAX_GRANTED_BYTES: u32 = 1 << 20;
+/// `h2` also holds at most this fraction of the window. A client renews the window once half of it is
+/// used, so the bytes that `h2` leaves unused cannot block the refusals.
+const GRANTED_FRACTION: u32 = 4;
+/// How long a due refusal waits for the client's window, before its stream is reset instead.
+const WINDOW_TIMEOUT: Duration = REFUSAL_DELAY.checked_div(2).unwrap();
 /// A longer frame passes uninspected.
 const MAX_INSPECTED_BYTES: usize = 4 << 10;
 /// A longer upload is left to `h2`. Some clients fail if a response arrives during their upload.
@@ -59,11 +66,14 @@ pub struct Filter {
     last_passed_id: u32,
     /// In order of their IDs and of their times.
     refusals: VecDeque<Refusal>,
+    recent_refusals: RecentRefusals,
     /// Discarded body bytes, which the client must get back for its send window.
     discarded_body_len: u32,
-    /// The client's connection window is the sum of these two and of the bodies of `refusals`.
+    /// The client's connection window is the sum of these two.
     granted_bytes: u32,
     spare_bytes: u32,
+    /// The highest sum so far.
+    pub peak_window_bytes: u32,
     stream_window_bytes: u32,
     /// Of the frames that `h2` writes.
     tracker: FrameTracker,
@@ -98,9 +108,11 @@ impl Filter {
             last_stream_id: 0,
             last_passed_id: 0,
             refusals: VecDeque::new(),
+            recent_refusals: RecentRefusals::default(),
             discarded_body_len: 0,
             granted_bytes: DEFAULT_WINDOW_BYTES,
             spare_bytes: 0,
+            peak_window_bytes: DEFAULT_WINDOW_BYTES,
             stream_window_bytes: DEFAULT_WINDOW_BYTES,
             tracker: FrameTracker::default(),
             must_h2_send_headers: true,
@@ -122,7 +134,7 @@ impl Filter {
             if buffer.remaining() == 0 || self.passed_len + self.discarded_len > 0 {
                 return;
             } else if self.is_grant_due() {
-                let increment = self.spare_bytes.min(MAX_GRANTED_BYTES - self.granted_bytes);
+                let increment = self.spare_bytes.min(self.get_grant_limit() - self.granted_bytes);
                 self.spare_bytes -= increment;
                 self.granted_bytes += increment;
                 append_frame(&mut self.grant, WINDOW_UPDATE, 0, 0, &increment.to_be_bytes());
@@ -136,7 +148,11 @@ impl Filter {
     pub fn is_grant_due(&self) -> bool {
         let is_at_boundary =
             self.passed_len + self.discarded_len == 0 && !self.expects_continuation;
-        is_at_boundary && self.spare_bytes > 0 && self.granted_bytes < MAX_GRANTED_BYTES / 2
+        is_at_boundary && self.spare_bytes > 0 && self.granted_bytes < self.get_grant_limit() / 2
+    }
+
+    fn get_grant_limit(&self) -> u32 {
+        (self.peak_window_bytes / GRANTED_FRACTION).min(MAX_GRANTED_BYTES)
     }
 
     /// Whether reading waits until `undelivered_count` is reset.
@@ -176,7 +192,11 @@ impl Filter {
         let (now, earlier_count) = (Instant::now(), self.refusals.len());
         while output.len() < max_len {
             let is_excess = self.refusals.len() > MAX_DELAYED_COUNT;
-            let is_due = |refusal: &mut Refusal| is_excess || refusal.due_at <= now;
+            let has_window = self.spare_bytes >= REFUSAL_BODY.len() as u32;
+            let is_due = |refusal: &mut Refusal| match has_window {
+                true => is_excess || refusal.due_at <= now,
+                false => refusal.due_at + WINDOW_TIMEOUT <= now,
+            };
             let Some(refusal) = self.refusals.pop_front_if(is_due) else { break };
             self.append_refusal(output, refusal);
         }
@@ -184,13 +204,12 @@ impl Filter {
     }
 
     fn append_refusal(&mut self, output: &mut Vec<u8>, Refusal { stream_id, state, .. }: Refusal) {
-        if state == StreamState::Reset || !self.can_respond() {
-            self.spare_bytes += REFUSAL_BODY.len() as u32;
-            if state != StreamState::Reset {
-                append_frame(output, RST_STREAM, 0, stream_id, &REFUSED_STREAM.to_be_bytes());
-            }
+        if state == StreamState::Reset {
             return;
+        } else if !self.can_respond() || self.spare_bytes < REFUSAL_BODY.len() as u32 {
+            return append_frame(output, RST_STREAM, 0, stream_id, &REFUSED_STREAM.to_be_bytes());
         }
+        self.spare_bytes -= REFUSAL_BODY.len() as u32;
         append_frame(output, HEADERS, END_HEADERS, stream_id, &REFUSAL_HEAD);
         append_frame(output, DATA, END_STREAM, stream_id, &REFUSAL_BODY);
         if state == StreamState::Receiving {
@@ -265,13 +284,13 @@ impl Filter {
     /// Returns false for an invalid increment, which `h2` then gets.
     fn take_window(&mut self, payload: &[u8]) -> bool {
         let increment = payload.try_into().map_or(0, u32::from_be_bytes) & MAX_VALUE;
-        let reserved_bytes = (self.refusals.len() * REFUSAL_BODY.len()) as u32;
-        let window_bytes = self.granted_bytes.saturating_add(self.spare_bytes + reserved_bytes);
+        let window_bytes = self.granted_bytes.saturating_add(self.spare_bytes);
         if increment == 0 || window_bytes.saturating_add(increment) > MAX_VALUE {
             self.granted_bytes = self.granted_bytes.saturating_add(increment);
             return false;
         }
         self.spare_bytes += increment;
+        self.peak_window_bytes = self.peak_window_bytes.max(window_bytes + increment);
         true
     }
 
@@ -281,21 +300,40 @@ impl Filter {
         block: &[u8],
         is_admitted: impl Fn(&str) -> bool,
     ) -> bool {
-        let FrameHeader { flags, stream_id, .. } = header;
+        let (FrameHeader { flags, stream_id, .. }, now) = (header, Instant::now());
         let is_shed = flags == END_HEADERS
             && stream_id > self.last_stream_id
             && stream_id % 2 == 1
             && self.can_respond()
-            && self.spare_bytes >= REFUSAL_BODY.len() as u32
+            && self.granted_bytes <= self.get_grant_limit()
             && self.refusals.len() < 2 * MAX_DELAYED_COUNT
-            && find_admission(block, |token| self.mode != Mode::All && is_admitted(token))
-                == Some(false);
+            && Head::parse(block).is_some_and(|head| self.is_refused(now, &head, is_admitted));
         if is_shed {
-            self.spare_bytes -= REFUSAL_BODY.len() as u32;
-            let due_at = Instant::now() + REFUSAL_DELAY;
+            let due_at = now + REFUSAL_DELAY;
             self.refusals.push_back(Refusal { stream_id, due_at, state: StreamState::Receiving });
         }
         is_shed
+    }
+
+    /// Returns false unless `head` is that of a small request for one signature.
+    fn is_refused(
+        &mut self,
+        now: Instant,
+        head: &Head,
+        is_admitted: impl Fn(&str) -> bool,
+    ) -> bool {
+        let is_sign_path =
+            || head.path.decode(&mut [0; 128]).and_then(classify_path) == Some("sign");
+        let body_len = head.content_length.decode(&mut [0; 8]).and_then(|text| text.parse().ok());
+        if body_len.is_none_or(|len: u32| len > MAX_BODY_BYTES) {
+            return false;
+        } else if self.mode == Mode::All {
+            return is_sign_path();
+        }
+        self.recent_refusals.is_refused(now, head, || {
+            is_sign_path()
+                && head.authorization.decode(&mut [0; 128]).is_some_and(|text| !is_admitted(text))
+        })
     }
 
     /// Returns whether the frame belongs to a request that was shed. `h2` takes a stream that it
@@ -304,7 +342,12 @@ impl Filter {
         &mut self,
         FrameHeader { kind, flags, stream_id, payload_len }: FrameHeader,
     ) -> bool {
-        match self.refusals.binary_search_by_key(&stream_id, |refusal| refusal.stream_id) {
+        let search = match self.refusals.back() {
+            // A body mostly follows its head.
+            Some(last) if last.stream_id == stream_id => Ok(self.refusals.len() - 1),
+            _ => self.refusals.binary_search_by_key(&stream_id, |refusal| refusal.stream_id),
+        };
+        match search {
             Ok(index) => {
                 let state = &mut self.refusals[index].state;
                 if kind == RST_STREAM {
@@ -324,13 +367,4 @@ impl Filter {
         }
         true
     }
-}
-
-/// Returns `None` unless `block` is the head of a small request for one signature.
-fn find_admission(block: &[u8], is_admitted: impl Fn(&str) -> bool) -> Option<bool> {
-    let (head, buffer) = (Head::parse(block)?, &mut [0; 128]);
-    let body_len: u32 = head.content_length.decode(buffer)?.parse().ok()?;
-    let is_small_sign =
-        body_len <= MAX_BODY_BYTES && classify_path(head.path.decode(buffer)?) == Some("sign");
-    is_small_sign.then(|| head.authorization.decode(buffer).map(is_admitted))?
 }

@@ -30,7 +30,7 @@ const CODE_TABLE: [(u8, u8); 256] = {
 };
 
 /// A string that is not decoded yet.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Hash)]
 pub struct Literal<'a> {
     bytes: &'a [u8],
     is_huffman: bool,

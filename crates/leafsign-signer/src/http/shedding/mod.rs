@@ -16,6 +16,7 @@ mod backlog;
 mod filter;
 mod frames;
 mod head;
+mod recent;
 #[cfg(test)]
 mod tests;
 
@@ -75,6 +76,11 @@ impl<'a, S: AsyncWrite + Unpin, A: Admission> SheddingStream<'a, S, A> {
     /// Returns how many streams the client has reset.
     pub fn get_reset_count(&self) -> u64 {
         self.0.lock().filter.reset_count
+    }
+
+    /// Returns the most bytes that the client has allowed the signer to send at once.
+    pub fn get_peak_window_bytes(&self) -> u32 {
+        self.0.lock().filter.peak_window_bytes
     }
 
     /// Call it whenever `h2` has no request to deliver. Returns whether `h2` must be polled again,

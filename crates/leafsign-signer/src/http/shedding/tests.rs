@@ -17,6 +17,7 @@ use super::*;
 
 const REPLY_LEN: usize = 3000;
 const WIDE_WINDOW_BYTES: u32 = 2 << 20;
+const DEFAULT_WINDOW_BYTES: u32 = 65_535;
 /// With every symbol of the short Huffman codes that a token or a path can have.
 const REFUSED: &str =
     "Bearer 0123456789_abcdefghijklmnopqrstuvwxyz-ABCDEFGHIJKLMNOPQRSTUVWXYZ./%=:&*,;";
@@ -81,6 +82,14 @@ async fn connect(pipe_len: usize, builder: &Builder) -> (SendRequest<Bytes>, Arc
     (client, counts)
 }
 
+/// `h2` starts with the whole default window, which leaves the filter none.
+async fn use_initial_window(client: &SendRequest<Bytes>, counts: &Counts) {
+    for _ in 0..DEFAULT_WINDOW_BYTES as usize / REPLY_LEN {
+        assert_eq!(call(client, SIGN_PATH, ADMITTED, 32).await, 200);
+    }
+    counts.delivered_count.store(0, SeqCst);
+}
+
 fn create_builder(connection_window_bytes: u32) -> Builder {
     Builder::new().initial_connection_window_size(connection_window_bytes).clone()
 }
@@ -129,8 +138,13 @@ async fn read_body(mut body: h2::RecvStream) -> Vec<u8> {
 /// The bodies exceed both connection windows several times, so a leak in either would stall it.
 #[tokio::test(start_paused = true)]
 async fn sheds_only_refused_requests_in_pieces_of_any_length() {
-    for pipe_len in [61, 1000, 1 << 20] {
-        let (client, counts) = connect(pipe_len, &create_builder(WIDE_WINDOW_BYTES)).await;
+    let windows = [WIDE_WINDOW_BYTES, DEFAULT_WINDOW_BYTES];
+    for (pipe_len, window_bytes) in windows
+        .into_iter()
+        .flat_map(|window_bytes| [61, 1000, 1 << 20].map(|pipe_len| (pipe_len, window_bytes)))
+    {
+        let (client, counts) = connect(pipe_len, &create_builder(window_bytes)).await;
+        use_initial_window(&client, &counts).await;
         for _ in 0..20 {
             let calls = (0..200).map(|index| {
                 call(&client, SIGN_PATH, if index % 3 == 0 { ADMITTED } else { REFUSED }, 100)
@@ -142,6 +156,29 @@ async fn sheds_only_refused_requests_in_pieces_of_any_length() {
         assert_eq!(counts.delivered_count.load(SeqCst), 20 * 67);
         assert_eq!(counts.refusal_count.load(SeqCst), 20 * 133);
     }
+}
+
+/// The bodies of the refusals are three times the window.
+#[tokio::test(start_paused = true)]
+async fn refusals_wait_for_the_window_and_are_reset_only_if_it_stays_closed() {
+    let (client, counts) = connect(1 << 20, &create_builder(DEFAULT_WINDOW_BYTES)).await;
+    use_initial_window(&client, &counts).await;
+    let call_count = 3 * DEFAULT_WINDOW_BYTES as usize / REFUSAL_BODY.len();
+    let calls = (0..call_count).map(|_| call(&client, SIGN_PATH, REFUSED, 1));
+    assert_eq!(join_all(calls).await, vec![503; call_count]);
+
+    let unread_responses = (0..call_count).map(|_| {
+        let (response, mut body) = start_call(&client, SIGN_PATH, REFUSED, 1);
+        body.send_data(vec![1].into(), true).unwrap();
+        response
+    });
+    let results = join_all(unread_responses).await;
+    assert_eq!(results[0].as_ref().unwrap().status(), 503);
+    let last_error = results[call_count - 1].as_ref().unwrap_err();
+    assert_eq!(last_error.reason(), Some(h2::Reason::REFUSED_STREAM));
+    drop(results);
+    assert_eq!(call(&client, SIGN_PATH, ADMITTED, 32).await, 200);
+    assert_eq!(counts.delivered_count.load(SeqCst), 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -156,16 +193,17 @@ async fn delays_refusals_until_the_client_nears_its_limit_of_streams() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn leaves_other_requests_and_clients_with_small_windows_to_h2() {
+async fn leaves_other_requests_and_clients_without_a_spare_window_to_h2() {
     let (client, _) = connect(1 << 20, &create_builder(WIDE_WINDOW_BYTES)).await;
     for (path, len) in
         [("/v1/keys/key/freeze", 32), ("/v1/keys/key/sign?format=lms", 32), (SIGN_PATH, 200_000)]
     {
         assert_eq!(call(&client, path, REFUSED, len).await, 200, "{path} {len}");
     }
-    for builder in
-        [&create_builder(65_535), create_builder(WIDE_WINDOW_BYTES).initial_window_size(100)]
-    {
+    for builder in [
+        &create_builder(DEFAULT_WINDOW_BYTES),
+        create_builder(WIDE_WINDOW_BYTES).initial_window_size(100),
+    ] {
         let (client, _) = connect(1 << 20, builder).await;
         let calls = (0..100).map(|_| call(&client, SIGN_PATH, REFUSED, 32));
         assert_eq!(join_all(calls).await, [200; 100]);
