@@ -1,7 +1,7 @@
 //! Signs any number of messages in concurrent batches on all signers, in order and in bounded memory.
 
 use std::collections::{HashMap, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use leafsign_protocol::Attributes;
 use leafsign_protocol::limits::MAX_BATCH_COUNT;
@@ -16,7 +16,11 @@ const MAX_GROUP_COUNT: usize = MAX_BATCH_COUNT / 4;
 const MAX_GROUP_LEN: usize = 512 << 10;
 /// The requests that an endpoint may hold before it has shown its rate.
 const MIN_ENDPOINT_COUNT: u64 = 2 * MAX_GROUP_COUNT as u64;
-/// The same for the message bytes on this client's link.
+/// An endpoint holds what it answers in this period, and at most this many requests. Both stay within a
+/// team's default share of a signer's queue and memory: a refused request delays all later results.
+const ENDPOINT_PERIOD: Duration = Duration::from_millis(500);
+const MAX_ENDPOINT_COUNT: u64 = 10_000;
+/// The message bytes that this client's link may hold before it has shown its rate.
 const MIN_RUNNING_LEN: u64 = 2 << 20;
 /// The requests without a taken result are at most this many plus the taken ones, so a caller who
 /// stops early has spent few leaves.
@@ -155,7 +159,12 @@ impl BatchPipeline {
             let try_start = |index: &usize| {
                 let window = self.endpoint_windows.entry(*index);
                 window
-                    .or_insert_with(|| UploadWindow::new(MIN_ENDPOINT_COUNT))
+                    .or_insert_with(|| {
+                        UploadWindow::with_limits(
+                            ENDPOINT_PERIOD,
+                            MIN_ENDPOINT_COUNT..=MAX_ENDPOINT_COUNT,
+                        )
+                    })
                     .try_start(now, count)
             };
             let Some(endpoint_index) =

@@ -3,6 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+/// A key is presumed to queue up to this many times its present backlog while a group waits. So a few
+/// small items of other keys count for little, and a partly served group counts as a whole one.
+const RENEWAL_FACTOR: usize = 8;
+
 /// One queue per key. The keys take turns in proportion to the cost of their items (self-clocked
 /// fair queueing), so no key's backlog delays another key by more than one item per turn.
 ///
@@ -78,6 +82,13 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
     pub fn get_backlog_cost(&self, key: K) -> usize {
         let key_cost = self.queues.get(&key).map_or(0, |queue| queue.cost);
         self.queued_cost.min(key_cost * self.queues.len())
+    }
+
+    /// Estimates the cost that leaves, of all keys, until a new group of `key` with `group_cost` has left.
+    pub fn estimate_completion_cost(&self, key: K, group_cost: usize) -> usize {
+        let own_cost = self.queues.get(&key).map_or(0, |queue| queue.cost) + group_cost;
+        let others = self.queues.iter().filter(|(other_key, _)| **other_key != key);
+        own_cost + others.map(|(_, queue)| own_cost.min(RENEWAL_FACTOR * queue.cost)).sum::<usize>()
     }
 
     /// Returns all items, in no particular order.

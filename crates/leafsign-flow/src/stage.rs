@@ -81,6 +81,33 @@ impl<K: Copy + Ord, T> Stage<K, T> {
         true
     }
 
+    /// Like [`Self::admit_item`], for a group of `cost` in all that may wait `extra_wait` longer.
+    ///
+    /// The groups of different keys advance together, so too many of them would all finish late, even if
+    /// no key had a backlog. A group that cannot finish within `timeout` is excess from its arrival.
+    pub fn admit_group(
+        &mut self,
+        now: Duration,
+        key: K,
+        cost: usize,
+        extra_wait: Duration,
+        timeout: Duration,
+    ) -> bool {
+        let exceeds =
+            |cost: usize, wait: Duration| cost as f64 > self.service_rate * wait.as_secs_f64();
+        // Otherwise a group that is too large for the rate would leave the stage idle.
+        if !exceeds(self.queue.get_queued_cost(), OVERLOAD_WAIT) {
+            return true;
+        }
+        let is_overloaded = self.is_overloaded(now);
+        let max_wait = if is_overloaded { OVERLOAD_WAIT + extra_wait } else { timeout };
+        let is_excess = exceeds(self.queue.estimate_completion_cost(key, cost), max_wait);
+        if is_excess {
+            self.record_excess(now);
+        }
+        !(is_excess && is_overloaded)
+    }
+
     /// While overloaded, removes and returns the items that `is_overdue` accepts, except those of
     /// keys with less than the average backlog. The owner calls it about ten times a second.
     pub fn shed_items(&mut self, now: Duration, is_overdue: impl Fn(&T) -> bool) -> Vec<T> {
@@ -174,6 +201,46 @@ mod tests {
 
         offer_load(&mut stage, 0, 4000..4300);
         assert_eq!(offer_load(&mut stage, 500, 4300..4301)[0], [1, 0, 0], "a new burst is queued");
+    }
+
+    /// Serves 10 items per millisecond, and offers a group of 100 from each of 300 keys in turn, at three
+    /// times that rate. No key has a backlog, and without admission no group would finish in time.
+    #[test]
+    fn admits_only_the_groups_that_can_finish_in_time() {
+        let (extra_wait, timeout) = (Duration::from_millis(500), Duration::from_millis(950));
+        let mut stage = Stage::new(DelayWindow::new(Duration::from_millis(10), 1000..=1000));
+        let (mut group_count, mut finished_count) = (0, 0);
+        for time_ms in 0..6000 {
+            let now = Duration::from_millis(time_ms);
+            while group_count * 100 < 30 * time_ms {
+                group_count += 1;
+                let (key, deadline) = (group_count % 300, now + timeout);
+                if stage.admit_group(now, key, 100, extra_wait, timeout) {
+                    stage.push_group(key, deadline, 1, (0..100).map(|index| (index, deadline)));
+                }
+            }
+            for (index, deadline) in std::iter::from_fn(|| stage.pop_item(now)).take(10) {
+                finished_count += u32::from(time_ms >= 3000 && index == 99 && now <= deadline);
+            }
+            if time_ms % 100 == 0 {
+                stage.shed_items(now, |&(_, deadline)| now >= deadline);
+            }
+        }
+        assert!(finished_count >= 285, "{finished_count} of 300 possible groups finished in time");
+    }
+
+    #[test]
+    fn overloaded_stage_admits_a_long_backlog_that_meets_its_deadlines() {
+        let mut stage = Stage::new(DelayWindow::new(Duration::from_millis(10), 1..=4));
+        offer_load(&mut stage, 3, 0..3000);
+        let (now, extra_wait) = (Duration::from_secs(3), Duration::from_secs(1));
+        stage.push_group(2, Duration::MAX, 1, [(2, Duration::MAX); 300]);
+        let mut admit_group =
+            |key, cost| stage.admit_group(now, key, cost, extra_wait, Duration::MAX);
+        assert_eq!(
+            [admit_group(2, 100), admit_group(2, 500), admit_group(3, 100)],
+            [true, false, true]
+        );
     }
 
     #[test]

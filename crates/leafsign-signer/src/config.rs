@@ -41,8 +41,8 @@ pub struct SignerConfig {
     pub max_spool_len: Option<u64>,
     /// Lower bound for the size of this signer's leases; by default demand decides.
     pub min_lease_len: Option<u64>,
-    /// Unfinished requests, of which one team may hold half; by default 4,096 per thread, from
-    /// 8,192 to 32,768.
+    /// Unfinished requests, of which one team may hold half; by default 8,192 per thread, from
+    /// 16,384 to 32,768.
     pub queue_capacity: Option<u64>,
     /// Open client connections; 4,096 by default.
     pub max_connections: Option<NonZero<usize>>,

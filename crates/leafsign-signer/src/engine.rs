@@ -222,6 +222,17 @@ impl Engine {
         )
     }
 
+    /// See [`Core::admit_batch`].
+    pub fn admit_batch(
+        &self,
+        connection_id: u64,
+        token_hash: &TokenHash,
+        request_count: usize,
+    ) -> bool {
+        let core = &mut self.state.lock().core;
+        core.admit_batch(SystemClock.get_monotonic_time(), connection_id, token_hash, request_count)
+    }
+
     pub fn set_handshakes_waiting(&self, are_waiting: bool) {
         self.pool.set_handshakes_waiting(are_waiting);
         self.handle_input(Input::HandshakesWaiting(are_waiting));

@@ -251,7 +251,7 @@ impl CoreConfig {
             max_clock_error: Duration::from_secs(10),
             min_lease_len: 0,
             batch_interval: Duration::from_millis(4),
-            queue_capacity: 4096 * thread_count.clamp(2, 8) as u64,
+            queue_capacity: 8192 * thread_count.clamp(2, 4) as u64,
             tree_cache_len: 128 * MEBIBYTE,
             subtree_cache_len: 16 * MEBIBYTE,
             checkpoint_cache_len: 32 * MEBIBYTE * thread_count.min(16),
@@ -470,8 +470,11 @@ impl Core {
     fn abandon_calls(&mut self, call_ids: &BTreeSet<CallId>, context: &mut Context<'_>) {
         let is_abandoned = |pending: &PendingRequest| call_ids.contains(&pending.call.id);
         self.submissions.record_abandoned_calls(call_ids);
+        let queued_count = self.submissions.count_queued() + self.signing.count_queued();
         let unbound = self.submissions.remove_requests(is_abandoned);
         let requests = unbound.into_iter().chain(self.signing.remove_requests(is_abandoned));
+        self.submissions.has_abandoned_request |=
+            self.submissions.count_queued() + self.signing.count_queued() < queued_count;
         for call in requests
             .map(|pending| pending.call)
             .chain(self.submissions.remove_admin_calls(call_ids))

@@ -89,6 +89,11 @@ impl SigningQueue {
         ]
     }
 
+    /// Returns how many requests wait for the threads.
+    pub fn count_queued(&self) -> usize {
+        self.stage.queue.len()
+    }
+
     /// Returns how many signatures the threads can compute in `duration`.
     pub fn estimate_capacity(&self, duration: Duration) -> usize {
         self.rate.estimate_work(duration).max(MIN_WINDOW_PER_THREAD * self.thread_count)

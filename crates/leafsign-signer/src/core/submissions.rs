@@ -52,8 +52,10 @@ pub(super) struct Submissions {
     batch_tokens: TokenBucket,
     /// Whether the current input has queued a light client's request.
     has_light_request: bool,
-    /// Whether a caller has left a request in the queue since the last check.
-    has_abandoned_request: bool,
+    /// Of the requests of the latest call.
+    mean_request_bytes: usize,
+    /// Whether a caller has left a request in this queue, or in that of the cores, since the last check.
+    pub has_abandoned_request: bool,
     pub held: HeldRequests,
     admin_queue: AdminQueue,
     /// Unanswered submissions by sequence number.
@@ -89,6 +91,7 @@ impl Submissions {
             )),
             batch_tokens: TokenBucket::new(config.batch_interval, BATCH_BURST_COUNT),
             has_light_request: false,
+            mean_request_bytes: 0,
             has_abandoned_request: false,
             held: HeldRequests::default(),
             admin_queue: AdminQueue::default(),
@@ -99,6 +102,10 @@ impl Submissions {
             batch_count: 0,
             resend_count: 0,
         }
+    }
+
+    pub fn count_queued(&self) -> usize {
+        self.stage.queue.len()
     }
 
     /// Whether requests wait for room in the window.
@@ -112,7 +119,6 @@ impl Submissions {
         is_removed: impl Fn(&PendingRequest) -> bool,
     ) -> Vec<PendingRequest> {
         let mut removed = self.stage.queue.remove_items(&is_removed);
-        self.has_abandoned_request |= !removed.is_empty();
         removed.extend(self.held.remove_requests(is_removed));
         removed
     }
@@ -120,8 +126,8 @@ impl Submissions {
     /// Queues the requests of one call, which share a client and a deadline.
     fn queue_call(&mut self, requests: Vec<PendingRequest>) {
         let Some(first) = requests.first() else { return };
-        let mean_byte_count = count_bytes(&requests) / requests.len();
-        self.stage.push_group(first.call.client, first.deadline, mean_byte_count, requests);
+        self.mean_request_bytes = count_bytes(&requests) / requests.len();
+        self.stage.push_group(first.call.client, first.deadline, self.mean_request_bytes, requests);
     }
 
     fn queue_request(&mut self, pending: PendingRequest) {

@@ -36,8 +36,8 @@ use super::headers::{
 };
 use super::keys::fetch_key;
 use super::openapi::Binary;
-use super::problem::{ApiError, ApiResult, create_invalid_request_error};
-use crate::core::create_unavailable_problem;
+use super::problem::{ApiError, ApiResult, REFUSAL_DELAY, create_invalid_request_error};
+use crate::core::{create_overload_problem, create_unavailable_problem};
 use crate::engine::{Message, PendingSignature};
 use crate::jobs::Signature;
 
@@ -46,6 +46,8 @@ const MAX_BATCH_BODY_BYTES: u64 = 16 << 20;
 /// and in JSON. A longer reply reserves the rest when it is encoded.
 const BATCH_RESULT_BYTES: u64 = 8 << 10;
 const MIN_ITEM_BYTES: usize = r#"{"message":""},"#.len();
+/// A thread that serves sockets searches this much of a batch, in about 10 µs.
+const MAX_SAMPLE_BYTES: usize = 64 << 10;
 /// Most bytes of a signed result in JSON, besides the signature.
 const RESULT_OVERHEAD_BYTES: usize = 80;
 
@@ -197,7 +199,13 @@ async fn sign_batch(
     check_key(&caller, &key_name, format).await?;
     let (bytes, mut reservation) =
         receive_bytes(&mut caller, Some(&key_name), body, MAX_BATCH_BODY_BYTES).await?;
-    // The memory is reserved before parsing, which would make a refusal far more costly.
+    // Admission and the reservation precede parsing, which would make a refusal far more costly.
+    let item_count = estimate_item_count(&bytes);
+    if !caller.api.engine.admit_batch(caller.connection.number, &caller.token_hash, item_count) {
+        drop((bytes, reservation));
+        tokio::time::sleep(REFUSAL_DELAY).await;
+        return Err(create_overload_problem().into());
+    }
     let max_item_count = (bytes.len() / MIN_ITEM_BYTES).min(MAX_BATCH_COUNT);
     let body_bytes = bytes.len() as u64;
     let reserved_bytes = body_bytes + BATCH_RESULT_BYTES * max_item_count as u64;
@@ -232,6 +240,13 @@ async fn sign_batch(
     let content_type = if is_binary { BATCH_REPLY_TYPE } else { "application/json" };
     // The connection holds the reservation until the client has read the reply.
     Ok(([(CONTENT_TYPE, content_type)], Extension(Arc::new(reservation)), reply).into_response())
+}
+
+/// Counts the field `message` in the start of `body`, and extrapolates that to the rest.
+fn estimate_item_count(body: &[u8]) -> usize {
+    let sample = &body[..body.len().min(MAX_SAMPLE_BYTES)];
+    let sample_count = memchr::memmem::find_iter(sample, br#""message""#).count();
+    (sample_count * body.len() / sample.len().max(1)).clamp(1, MAX_BATCH_COUNT)
 }
 
 fn encode_json_reply(results: Vec<ApiResult<Signature>>) -> Vec<u8> {

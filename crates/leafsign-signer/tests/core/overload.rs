@@ -305,3 +305,25 @@ fn busy_team_is_answered_in_time_while_light_teams_take_most_of_the_capacity() {
     let (count, max_ms) = (latencies_ms.len(), latencies_ms.iter().max().copied());
     assert!(count >= 1500 * CAPACITY / 4 && max_ms < Some(400), "{count} answers in {max_ms:?} ms");
 }
+
+/// Each caller on HTTP/1.1 that times out closes its connection, which can keep the ledger stage empty.
+#[test]
+fn callers_that_leave_the_queue_of_the_cores_show_an_overload() {
+    let mut signer = Harness::start_with_capacity(8192);
+    signer.request(1, 0..1000);
+    for batch in signer.take_batches() {
+        signer.bind(&batch);
+    }
+    signer.run_tree_work();
+    let stages = signer.core.get_metrics().stages;
+    let count_queued = |name| stages.iter().find(|stage| stage.name == name).unwrap().queued_count;
+    assert!(count_queued("ledger_bytes") == 0 && count_queued("cpu_signatures") > 20, "{stages:?}");
+    let signed_ids = BTreeSet::from_iter(signer.sign_jobs.iter().map(|job| job.get_call_id()));
+    let queued_ids = (0..1000).map(CallId).filter(|call_id| !signed_ids.contains(call_id));
+    for (index, call_id) in queued_ids.take(13).enumerate() {
+        assert!(index >= 10 || !signer.core.is_overloaded(), "after {index} cancellations");
+        signer.handle_input(Input::Abandon([call_id].into()));
+        signer.advance_ms(100);
+    }
+    assert!(signer.core.is_overloaded());
+}

@@ -16,7 +16,26 @@ use crate::core::{
 /// Building a tree of height 25 takes minutes, or hours on a small ledger.
 const CREATE_KEY_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
+/// A tenth of the caller's timeout is left for the network.
+const REQUEST_TIMEOUT: Duration = ATTEMPT_TIMEOUT.checked_div(10).unwrap().saturating_mul(9);
+
 impl Core {
+    /// Returns whether a batch of about `request_count` requests would be queued. If not, the driver
+    /// refuses it without parsing it.
+    pub fn admit_batch(
+        &mut self,
+        now: Duration,
+        connection_id: u64,
+        token_hash: &TokenHash,
+        request_count: usize,
+    ) -> bool {
+        let client = self.admission.identify_client(connection_id, token_hash);
+        let cost = request_count * self.submissions.mean_request_bytes;
+        let extra_time = get_extra_time(request_count);
+        let stage = &mut self.submissions.stage;
+        stage.admit_group(now, client, cost, extra_time, REQUEST_TIMEOUT + extra_time)
+    }
+
     /// `calls` are the requests of one HTTP call, which share a token.
     pub(in crate::core) fn admit_sign_calls(
         &mut self,
@@ -27,9 +46,8 @@ impl Core {
         let Some((_, first)) = calls.first() else { return };
         let token_hash = first.token_hash;
         let client = self.admission.identify_client(connection_id, &token_hash);
-        let start = context.time.monotonic + BATCH_TIME_PER_REQUEST * (calls.len() as u32 - 1);
-        // A tenth of the caller's timeout is left for the network.
-        let (deadline, expires_at) = (start + ATTEMPT_TIMEOUT * 9 / 10, start + LEDGER_TIMEOUT);
+        let start = context.time.monotonic + get_extra_time(calls.len());
+        let (deadline, expires_at) = (start + REQUEST_TIMEOUT, start + LEDGER_TIMEOUT);
         let admit = |(call_id, request)| {
             let call = self.admit_call(client, token_hash, call_id, context)?;
             Some(PendingRequest { call, request, deadline, expires_at, may_be_bound: false })
@@ -91,4 +109,9 @@ impl Core {
         context.actions.push(Action::Refuse { call_id, problem });
         None
     }
+}
+
+/// Returns how much longer the caller of `request_count` requests waits than the caller of one.
+fn get_extra_time(request_count: usize) -> Duration {
+    BATCH_TIME_PER_REQUEST * request_count.saturating_sub(1) as u32
 }
