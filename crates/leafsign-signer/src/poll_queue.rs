@@ -25,6 +25,10 @@ use crate::metered_socket::start_poll;
 const TIME_SLICE: Duration = Duration::from_micros(200);
 /// For each batch of signatures, busy connections get about twice its time.
 const MAX_YIELDED_SLICE_COUNT: usize = 16;
+/// The same during a backlog of connections. Their requests must reach the core, which can refuse them.
+const MAX_BACKLOG_SLICE_COUNT: usize = 64;
+/// About 15 ms of a thread's work.
+const BACKLOG_COUNT_PER_THREAD: usize = 256;
 
 const IDLE: u8 = 0;
 const RUNNING: u8 = 1;
@@ -52,6 +56,7 @@ struct State {
     /// Every poll costs 1, since its duration is bounded but not known in advance. It is empty unless `free_count` is 0.
     waiters: FairQueue<Flow, oneshot::Sender<PollPermit>>,
     free_count: usize,
+    thread_count: usize,
 }
 
 /// The right to poll one connection. It is `None` once it has been passed on.
@@ -67,7 +72,9 @@ struct WakeFilter {
 
 impl PollQueue {
     pub fn new(thread_count: usize) -> Self {
-        Self(Arc::new(State { waiters: FairQueue::default(), free_count: thread_count }.into()))
+        Self(Arc::new(
+            State { waiters: FairQueue::default(), free_count: thread_count, thread_count }.into(),
+        ))
     }
 
     /// Runs `future`, with each poll in a turn of the flow that `get_flow` then returns.
@@ -101,12 +108,20 @@ impl PollQueue {
     /// Lets the connections run until none waits, for a task that holds its thread for far longer
     /// than a time slice. It would otherwise leave them only one slice each time.
     pub async fn yield_to_connections(&self) {
-        for _ in 0..MAX_YIELDED_SLICE_COUNT {
+        let slice_count =
+            if self.has_backlog() { MAX_BACKLOG_SLICE_COUNT } else { MAX_YIELDED_SLICE_COUNT };
+        for _ in 0..slice_count {
             tokio::task::yield_now().await;
             if self.0.lock().waiters.is_empty() {
                 return;
             }
         }
+    }
+
+    /// Returns whether so many connections wait for their turn that their requests are delayed.
+    pub fn has_backlog(&self) -> bool {
+        let state = self.0.lock();
+        state.waiters.len() >= BACKLOG_COUNT_PER_THREAD * state.thread_count
     }
 
     /// Returns once the polls of `flow` that are queued now have started.
@@ -241,6 +256,21 @@ mod tests {
         tasks.shutdown().await;
         let state = queue.0.lock();
         assert_eq!((state.free_count, state.waiters.len()), (2, 0));
+    }
+
+    #[tokio::test]
+    async fn backlog_of_connections_gets_more_slices_per_batch() {
+        let (queue, mut tasks) = (PollQueue::new(1), JoinSet::new());
+        let mut poll_counts = Vec::new();
+        while !queue.has_backlog() {
+            poll_counts.push(start_flood(&queue, Flow::UnknownClients, &mut tasks));
+            wait_for_polls(poll_counts.last().unwrap(), 1).await;
+        }
+        let count_polls = || poll_counts.iter().map(|count| count.load(SeqCst)).sum::<usize>();
+        let earlier_count = count_polls();
+        queue.yield_to_connections().await;
+        let passed_count = count_polls() - earlier_count;
+        assert!(passed_count > 3 * MAX_YIELDED_SLICE_COUNT / 2, "{passed_count} polls");
     }
 
     #[test]

@@ -29,6 +29,9 @@ const TARGET_DELAY: Duration = Duration::from_millis(5);
 /// The smallest window still gives handshakes half of a thread that is otherwise signing.
 const MIN_WINDOW_PER_THREAD: usize = 4;
 const MAX_WINDOW_PER_THREAD: usize = 16;
+/// While the listener is throttled, it starts the smallest window of handshakes once per this interval.
+/// That is 400 per second and thread, in about an eighth of the thread's time.
+const THROTTLED_INTERVAL: Duration = Duration::from_millis(10);
 /// The other half of the client's timeout is for its request.
 const HANDSHAKE_DEADLINE: Duration = ATTEMPT_TIMEOUT.checked_div(2).unwrap();
 /// Sockets accepted in one pass, which takes about half of `TARGET_DELAY`.
@@ -130,8 +133,9 @@ impl Listener {
                 tokio::time::sleep(HEARTBEAT_INTERVAL).await;
             }
             self.resize_backlog();
-            let permit = self.start_handshakes();
-            let are_waiting = !self.stage.queue.is_empty();
+            let (is_throttled, started_at) = (self.must_throttle(), tokio::time::Instant::now());
+            let permit = self.start_handshakes(is_throttled);
+            let are_waiting = !self.stage.queue.is_empty() && !is_throttled;
             if std::mem::replace(&mut were_handshakes_waiting, are_waiting) != are_waiting {
                 self.server.api.engine.set_handshakes_waiting(are_waiting);
             }
@@ -139,7 +143,20 @@ impl Listener {
             tokio::task::yield_now().await;
             self.server.api.engine.polls.wait_for_flow(Flow::NewConnections).await;
             self.stage.window.complete(self.started_at.elapsed(), permit);
+            if is_throttled {
+                tokio::time::sleep_until(started_at + THROTTLED_INTERVAL).await;
+            }
         }
+    }
+
+    /// Returns whether the open connections already bring more requests than the signer can serve.
+    ///
+    /// A pool of HTTP/1.1 connections opens another for each request that is late or waits for its
+    /// refusal, and closes that of each request that times out. Unlimited, those handshakes would delay
+    /// the requests further, even after the load has fallen.
+    fn must_throttle(&self) -> bool {
+        2 * self.server.count_refused_connections() >= self.max_connection_count
+            || self.server.api.engine.polls.has_backlog()
     }
 
     /// Returns whether a further socket may be accepted, which can exceed the limit by one.
@@ -224,9 +241,14 @@ impl Listener {
         }
     }
 
-    fn start_handshakes(&mut self) -> Permit {
+    fn start_handshakes(&mut self, is_throttled: bool) -> Permit {
         let now = self.started_at.elapsed();
-        let count = self.stage.queue.len().min(self.stage.window.get_available());
+        let max_count = if is_throttled {
+            MIN_WINDOW_PER_THREAD * self.thread_count
+        } else {
+            self.stage.window.get_available()
+        };
+        let count = self.stage.queue.len().min(max_count);
         (0..count).for_each(|_| self.start_connection(now));
         self.stage.window.acquire(now, count)
     }

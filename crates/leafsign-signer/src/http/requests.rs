@@ -40,6 +40,8 @@ const UNREAD_BODY_TIMEOUT: Duration = Duration::from_millis(100);
 pub(super) struct Server {
     pub api: Arc<Api>,
     router: Router,
+    /// Each delayed refusal holds a clone, except those in the queues of HTTP/2.
+    refusal_counter: Arc<()>,
     started_at: Instant,
 }
 
@@ -54,7 +56,22 @@ pub(super) struct Connection {
 
 impl Server {
     pub fn new(api: Arc<Api>) -> Self {
-        Self { router: create_router(api.clone()), api, started_at: Instant::now() }
+        let router = create_router(api.clone());
+        Self { router, api, refusal_counter: Arc::default(), started_at: Instant::now() }
+    }
+
+    /// Returns about how many connections do nothing but wait for a refusal.
+    pub fn count_refused_connections(&self) -> usize {
+        Arc::strong_count(&self.refusal_counter) - 1
+    }
+
+    fn refuse_after_delay(&self) -> BoxFuture<'static, Response<Body>> {
+        let counter = self.refusal_counter.clone();
+        Box::pin(async move {
+            sleep(REFUSAL_DELAY).await;
+            drop(counter);
+            ApiError(create_overload_problem()).into_response()
+        })
     }
 }
 
@@ -115,9 +132,7 @@ impl Connection {
         });
         let response = match is_admitted {
             true => self.route_request(request),
-            false => sleep(REFUSAL_DELAY)
-                .map(|()| ApiError(create_overload_problem()).into_response())
-                .boxed(),
+            false => server.refuse_after_delay(),
         };
         async move {
             let response = response.await;
