@@ -36,6 +36,7 @@ from liveness import LivenessFaults
 from members import run_member_changes
 from mutants import check_generation_mutants, check_mutants, check_overload_mutants, check_restore_mutants
 from overload import check_phases, describe_phases, run_overload
+from partial_copies import run_partial_copies
 from postgres import PostgresServer
 from restores import run_restores
 from short import run_short_scenario
@@ -50,7 +51,7 @@ FULL_SET = (
     "dev-a", "dev-b", "three-a", "three-b", "five-a", "five-b", "stores", "links", "restores", "stores-lost",
     "leaders", "liveness-3", "liveness-5", "moves-a", "moves-b", "key-losses", "wrong-answers", "take-over",
     "overload-3", "overload-5", "interface", "control", "moves-stalled", "moves-take-over", "changes",
-    "members", "members-faults",
+    "members", "members-faults", "partial",
 )  # fmt: skip
 SNAPSHOT_SET = ("criu", "qemu", *PARTIAL_REVERTS)
 UPGRADE_SET = ("upgrade", "upgrade-crash-1", "upgrade-crash-2", "upgrade-members", "upgrade-members-faults")
@@ -157,6 +158,9 @@ def run_scenario(name: str, cluster: Cluster, seed: int, binary: Path) -> None:
         return
     if "members" in name:
         run_member_changes(cluster, seed, binary, name.endswith("-faults"), name.endswith("-short"))
+        return
+    if name == "partial":
+        run_partial_copies(cluster, seed)
         return
     if name == "first-release":
         run_return_to_first_release(cluster, binary)

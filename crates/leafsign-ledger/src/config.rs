@@ -29,6 +29,11 @@ pub struct ReplicaConfig {
     pub log_retention_len: u64,
     /// With less free space on a majority of the replicas, the ledger binds no new request.
     pub min_free_bytes: u64,
+    /// An empty replica copies an archive of up to this many bytes before it votes. Otherwise it votes
+    /// first, and fetches the history in the background.
+    pub max_catch_up_len: u64,
+    /// The most bytes per second of that background.
+    pub max_history_rate: u64,
     /// The URLs of the reservation stores: 1 to 7.
     pub reservation_stores: Vec<String>,
     /// By slot, the index of the store that holds its head. If it is empty, the slots take turns.
@@ -82,6 +87,8 @@ impl ReplicaConfig {
             duplicate_head_writes: false,
             log_retention_len: 128 << 20,
             min_free_bytes: 512 << 20,
+            max_catch_up_len: 1 << 30,
+            max_history_rate: 1 << 30,
             reservation_stores: Vec::new(),
             head_stores: Vec::new(),
             regions: Vec::new(),
@@ -134,6 +141,9 @@ impl ReplicaConfig {
         let urls = &self.reservation_stores;
         if let Err(cause) = StoreLayout::check_stores(urls, &self.head_stores, self.slots) {
             return Some(cause);
+        }
+        if self.max_history_rate == 0 {
+            return Some("max_history_rate is 0: use 1 or more".into());
         }
         let timing = &self.timing;
         [

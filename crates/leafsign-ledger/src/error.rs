@@ -41,6 +41,15 @@ impl ReplicaError {
         matches!(self, Self::Storage(error) if matches!(**error, StorageError::DamagedRecord { .. }))
     }
 
+    /// Returns whether a read can succeed after a repair, or after a fetch of a partial archive.
+    pub fn is_unavailable_record(&self) -> bool {
+        self.is_damaged_record() || self.is_not_fetched()
+    }
+
+    pub fn is_not_fetched(&self) -> bool {
+        matches!(self, Self::Storage(error) if matches!(**error, StorageError::NotFetched { .. }))
+    }
+
     /// See [`StorageError::is_unreadable`].
     pub fn is_unreadable(&self) -> bool {
         matches!(self, Self::Storage(error) if error.is_unreadable())

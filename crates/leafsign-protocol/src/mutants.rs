@@ -122,6 +122,8 @@ pub enum Mutant {
     ReleasesAnyRecomputedCertificate,
     /// P3: the leader binds a request whose binding may be among records that are lost with their index.
     BindsPastUnknownRequests,
+    /// P3: a lookup that needs bytes which a partial archive lacks finds no binding.
+    TreatsUnfetchedAsUnbound,
     /// A second vote of one person counts toward an approval.
     CountsPersonTwice,
     /// A restore keeps the required approvals and the retirements of its data, whatever the records hold.

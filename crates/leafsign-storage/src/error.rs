@@ -18,6 +18,10 @@ pub enum StorageError {
     /// The archive record at `offset` is damaged or missing. `ArchiveReader::repair` replaces it.
     #[error("the archive is corrupt: the record at offset {offset} {detail}")]
     DamagedRecord { offset: u64, detail: String },
+    /// A partial archive lacks these bytes, and has asked for them. It shows neither damage nor that a
+    /// record is absent. The call can be repeated.
+    #[error("the bytes of {file} have not been fetched yet")]
+    NotFetched { file: String },
     #[error("{file} has format version {found}, but this build reads version {supported}")]
     UnsupportedVersion { file: String, found: u32, supported: u32 },
     /// An argument was rejected; nothing was changed.

@@ -28,6 +28,12 @@ impl Replica {
                 self.checkpoints.get_confirmed_archive_len().max(self.get_unanchored_len());
             let mut catch_up = CatchUp::new(now, entropy, leader, mark, confirmed_len, archive_len);
             self.summary.copy.take().into_iter().for_each(|copy| catch_up.resume_copy(copy));
+            if !self.summary.needs_whole_copy {
+                catch_up.allow_partial_copy(
+                    self.config.max_catch_up_len,
+                    self.config.storage.archive_segment_len,
+                );
+            }
             self.enter_phase(Phase::CatchingUp(Box::new(catch_up)));
             self.poll_catch_up(actions);
         }
@@ -51,7 +57,7 @@ impl Replica {
     pub(super) fn describe_catch_up(&self) -> Option<CatchUpStatus> {
         match &self.phase {
             Phase::CatchingUp(catch_up) => Some(catch_up.get_status()),
-            _ => None,
+            _ => self.describe_history_copy(),
         }
     }
 
@@ -107,6 +113,9 @@ impl Replica {
             prefix.handle_reply(self.now.monotonic, frame);
             return self.poll_prefix(actions);
         }
+        if self.history_copy.awaits_reply(frame.sequence) {
+            return self.handle_history_reply(frame);
+        }
         if !self.scrub.awaits_reply(&frame) {
             return self.with_catch_up(actions, |catch_up, now| catch_up.handle_reply(now, frame));
         }
@@ -147,6 +156,9 @@ impl Replica {
                     ApplyTask::AppendCopy { offset, records, mark }
                 }
                 CatchUpEvent::Install(checkpoint) => ApplyTask::Install(checkpoint),
+                CatchUpEvent::InstallPartial { checkpoint, last_segment } => {
+                    ApplyTask::InstallPartial { checkpoint, last_segment }
+                }
                 CatchUpEvent::Suspend => ApplyTask::SuspendCopy,
                 CatchUpEvent::Abandon => ApplyTask::RemoveCopy,
             };

@@ -39,6 +39,9 @@ impl Replica {
                 if lookups.contains(&Lookup::Damaged) {
                     self.scrub.record_waiting_request(self.now.monotonic);
                 }
+                if lookups.contains(&Lookup::Deferred) {
+                    self.history_copy.record_demand(self.now.monotonic);
+                }
                 self.with_leader(actions, |leader, context| {
                     leader.handle_lookups(context, round, batches, &lookups)
                 });
@@ -54,6 +57,8 @@ impl Replica {
             Completion::Blocked(is_blocked) => {
                 self.scrub.set_applier_blocked(self.now.monotonic, is_blocked)
             }
+            Completion::AwaitingFetch => self.history_copy.record_demand(self.now.monotonic),
+            Completion::FetchedFilesUsed => self.history_copy.handle_resumed(),
             Completion::EntriesDropped => self.handle_entries_dropped(actions),
             Completion::Job { queue_kind, output } => {
                 self.jobs.finish_job(queue_kind);
@@ -193,6 +198,7 @@ impl Replica {
             self.checkpoints =
                 Checkpoints::new(self.config.slot, self.dispatched_count, summary.archive_len);
             self.exports.close_exports();
+            self.history_copy.replace_copy(summary.partial_copy);
             self.prefix = None;
         }
         self.summary = summary;
@@ -303,12 +309,14 @@ impl Replica {
                 self.handle_scrubbed(generation, cursor, damaged_offsets, actions)
             }
             JobOutput::ReadFailed { waiter } => {
+                self.history_copy.record_demand(self.now.monotonic);
                 self.scrub.suspect_damage(self.now.monotonic);
                 waiter.into_iter().for_each(|waiter| self.decline_submission(waiter, actions));
             }
             JobOutput::PrefixStep { generation, result, installed } => {
                 self.handle_prefix_step(generation, *result, installed, actions)
             }
+            JobOutput::Exchanged(result) => self.handle_exchanged(result, actions),
             JobOutput::Metrics(metrics) => actions.push(Action::Metrics(metrics)),
         }
     }

@@ -112,6 +112,7 @@ impl Replica {
                 health: self.create_health_report(),
                 stall_duration: self.stalls.get_stall_duration(),
                 is_prefix_unverified: self.is_prefix_unverified(),
+                is_partial: self.is_partial(),
                 draining_since: self.draining_since.or(self.is_leaving().then_some(Duration::ZERO)),
                 voter_count: self.get_voter_slots().len(),
             };

@@ -62,6 +62,11 @@ pub enum PeerMessage {
     LedgerFull {
         counter: u64,
     },
+    /// Answered with `CopyReply`. Since cluster version 5.
+    HistoryRequest {
+        sequence: u64,
+        request: crate::storage::HistoryRequest,
+    },
 }
 
 /// The content of a variant that only keeps the indexes of the later ones. Decoding it fails.
@@ -188,6 +193,10 @@ pub struct StatusDetails {
     pub challenge: Option<u64>,
     /// The `challenge` of the report in [`StatusReport::echo`].
     pub echoed_challenge: Option<u64>,
+    /// Whether the sender lacks old records, or uses another replica's index.
+    pub is_partial: bool,
+    /// Whether it would be ready, if no full copy were.
+    pub is_standby: bool,
     /// The newest key-encryption key that the sender has loaded, unless that is the first.
     pub added_key: Option<crate::state::WrappingKeyId>,
 }

@@ -19,6 +19,8 @@ mod evidence;
 #[cfg(test)]
 mod fuzz_tests;
 mod health_routing;
+mod history_copy;
+mod history_routing;
 mod incarnation_routing;
 mod io;
 mod jitter;
@@ -71,6 +73,7 @@ use leafsign_protocol::{Address, Ballot, Priority, ReplicaId, Slot, encode};
 use self::backlog::Backlog;
 use self::confirmations::Confirmations;
 use self::eligibility::QuorumEligibility;
+use self::history_copy::HistoryCopy;
 pub use self::io::{Action, Input, Now};
 use self::job_queues::JobQueues;
 use self::key_builds::KeyBuilds;
@@ -149,6 +152,7 @@ pub struct Replica {
     checkpoints: Checkpoints,
     log_erasure: LogErasure,
     exports: Exports,
+    history_copy: HistoryCopy,
     scrub: Scrub,
     /// `None` until the applied state has a prefix that needs a verification.
     prefix: Option<PrefixVerification>,
@@ -208,6 +212,12 @@ impl Replica {
             pending_lookup_count: 0,
             stalls: StallMonitor::new(now.monotonic, config.timing.get_commit_timeout()),
             scrub: Scrub::new(now.monotonic, now.entropy, summary.archive_len),
+            history_copy: HistoryCopy::new(
+                now.monotonic,
+                now.entropy,
+                summary.partial_copy,
+                config.max_history_rate,
+            ),
             prefix: None,
             disk_monitor: DiskMonitor::new(config.min_free_bytes),
             jobs: JobQueues::default(),
@@ -270,7 +280,10 @@ impl Replica {
             Input::Revocations(revoked) => {
                 self.revocations = LocalRevocations::new(revoked, now.monotonic)
             }
-            Input::LinkReset(slot) => self.proposals.handle_link_reset(slot),
+            Input::LinkReset(slot) => {
+                self.proposals.handle_link_reset(slot);
+                self.history_copy.handle_link_reset(now.monotonic, slot);
+            }
             Input::Store(response) => {
                 self.stores.get_objects().handle_response(now.monotonic, response)
             }
@@ -337,6 +350,7 @@ impl Replica {
         if self.timers.restart_if_due(Timer::DiskSpace, now, DISK_SPACE_INTERVAL) {
             self.start_job(Job::measure_free_space(), actions);
         }
+        self.poll_history_copy(actions);
         self.advance_cold_start(actions);
         self.process_consensus(actions);
         self.check_records(actions);

@@ -69,6 +69,10 @@ impl Replica {
             OperatorRequest::GetCheckpoint { base } if is_peer => {
                 self.is_replicating() && self.start_read(Read::Export { caller, base }, actions)
             }
+            OperatorRequest::GetCheckpoint { .. } if self.is_partial() => {
+                let error = self.create_unavailable("is not a full copy of the history yet");
+                return self.answer_caller(caller, Err(error), actions);
+            }
             // A replica that is not ready may lag, or hold a history that a restore has replaced.
             OperatorRequest::GetCheckpoint { base } => {
                 self.get_readiness() == Readiness::Ready && self.request_backup(caller, base)

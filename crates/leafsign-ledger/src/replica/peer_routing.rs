@@ -87,6 +87,9 @@ impl Replica {
             PeerMessage::PrefixRequest { sequence, request } => {
                 self.answer_prefix_request(from, sequence, request, actions)
             }
+            PeerMessage::HistoryRequest { sequence, request } => {
+                self.answer_history_request(from, sequence, request, actions)
+            }
             PeerMessage::CopyReply(frame) => self.handle_copy_reply(frame, actions),
         }
     }
@@ -109,6 +112,8 @@ impl Replica {
             report.details.0.added_key = self.find_added_key();
             report.revocations.0 = self.list_reported_revocations();
             report.details.0.is_prefix_unverified = self.is_prefix_unverified();
+            report.details.0.is_partial = self.is_partial();
+            report.details.0.is_standby = self.is_standby();
             report.details.0.prefix_report = self.prefix.as_ref().and_then(|it| it.get_report());
             let message = PeerMessage::Status(Box::new(report));
             self.send_to_peer(slot, Priority::Control, message, actions);

@@ -327,6 +327,15 @@ impl Peer {
         self.report.details.0.is_prefix_unverified
     }
 
+    pub fn is_partial(&self) -> bool {
+        self.report.details.0.is_partial
+    }
+
+    /// Returns whether it is ready, or only leaves the signers to a full copy.
+    pub fn is_voting(&self) -> bool {
+        self.report.status.is_ready || self.report.details.0.is_standby
+    }
+
     pub fn find_prefix_report(&self) -> Option<super::maintenance::PrefixReport> {
         self.report.details.0.prefix_report
     }

@@ -29,6 +29,8 @@ pub struct LeaderView {
     pub stall_duration: Duration,
     /// Whether it defers the requests of the keys in the archive's prefix.
     pub is_prefix_unverified: bool,
+    /// Whether it lacks old records, or uses another replica's index.
+    pub is_partial: bool,
     pub draining_since: Option<Duration>,
     pub voter_count: usize,
 }
@@ -41,6 +43,8 @@ enum HandoverCause {
     UnusableStores,
     /// The leader cannot look up the requests of the keys in its prefix.
     UnverifiedPrefix,
+    /// The leader's lookups wait for fetches.
+    PartialArchive,
     /// Only the leader assigns tree jobs, so every key runs out of built leaves.
     NoTreeBuilder,
     Latency,
@@ -92,7 +96,9 @@ impl HandoverCause {
     /// The shortest delay lets the peers report that they have the same fault.
     fn get_delay(self) -> Duration {
         match self {
-            Self::Stall | Self::UnusableStores | Self::UnverifiedPrefix => DRAIN_NOTICE,
+            Self::Stall | Self::UnusableStores | Self::UnverifiedPrefix | Self::PartialArchive => {
+                DRAIN_NOTICE
+            }
             Self::NoTreeBuilder => SIGNER_HANDOVER_DELAY,
             Self::Latency => HANDOVER_DELAY,
         }
@@ -124,6 +130,11 @@ fn find_handover_cause(own: &LeaderView, peer: &Peer) -> Option<HandoverCause> {
     }
     match (own.is_prefix_unverified, peer.is_prefix_unverified()) {
         (true, false) => return Some(HandoverCause::UnverifiedPrefix),
+        (false, true) => return None,
+        _ => {}
+    }
+    match (own.is_partial, peer.is_partial()) {
+        (true, false) => return Some(HandoverCause::PartialArchive),
         (false, true) => return None,
         _ => {}
     }

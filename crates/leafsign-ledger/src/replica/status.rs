@@ -25,8 +25,9 @@ impl Replica {
     /// Returns the status without the figures that need the whole applied state.
     pub fn get_status(&self) -> ReplicaStatus {
         let (now, header, own) = (self.now.monotonic, &self.summary.header, self.get_peer_status());
-        let ready = self.peers.list_statuses(now).chain([&own]).filter(|status| status.is_ready);
-        let mut voting_replicas: Vec<_> = ready.map(|status| status.disk.id.slot).collect();
+        let voting_peers = self.peers.list_answering(now).filter(|peer| peer.is_voting());
+        let mut voting_replicas = Vec::from_iter(voting_peers.map(|peer| peer.get_slot()));
+        voting_replicas.extend((own.is_ready || self.is_standby()).then_some(self.config.slot));
         voting_replicas.sort_unstable();
         let heard =
             self.peers.list_known().filter(|peer| peer.has_recent_contact(now) && !peer.is_delayed);
@@ -219,9 +220,7 @@ impl Replica {
             last_refused_index: refusals.fold(self.summary.header.last_refused_index, Option::max),
             common_version: self.find_common_version(),
             settled_slots: self.list_voters_with_placed_head(),
-            ready_slots: (self.peers.list_ready_slots(self.now.monotonic).into_iter())
-                .chain(self.is_ready().then_some(self.config.slot))
-                .collect(),
+            ready_slots: self.list_ready_full_copies(),
         }
     }
 
@@ -333,6 +332,15 @@ impl Replica {
     }
 
     pub(super) fn is_ready(&self) -> bool {
+        self.can_serve() && !self.yields_to_full_copy()
+    }
+
+    /// Returns whether this replica votes, and leaves the signers to a full copy.
+    pub(super) fn is_standby(&self) -> bool {
+        self.yields_to_full_copy() && self.can_serve()
+    }
+
+    fn can_serve(&self) -> bool {
         let max_time_ms =
             self.summary.header.clock.wall_time_ms + HEAD_IDLE_TIMEOUT.as_millis() as u64;
         self.is_serving()

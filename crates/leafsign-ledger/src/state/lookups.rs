@@ -39,7 +39,7 @@ pub enum Lookup {
     Damaged,
     /// The key has records in a prefix that this replica has not verified yet.
     Unverified,
-    /// The request may be an old retry, whose records are still being read.
+    /// The request may be an old retry, whose records are still being read or fetched.
     Deferred,
 }
 
@@ -90,6 +90,22 @@ impl LedgerState {
 
     /// Returns the binding of `item`'s request ID, for the leader's verdict or for a reply.
     pub fn look_up(&self, item: &SignItem, records: &Records<'_>) -> Result<Lookup, StorageError> {
+        match self.look_up_fetched(item, records) {
+            Ok(Lookup::Deferred) | Err(StorageError::NotFetched { .. })
+                if is_mutant!(TreatsUnfetchedAsUnbound) =>
+            {
+                Ok(Lookup::Unbound)
+            }
+            Err(StorageError::NotFetched { .. }) => Ok(Lookup::Deferred),
+            result => result,
+        }
+    }
+
+    fn look_up_fetched(
+        &self,
+        item: &SignItem,
+        records: &Records<'_>,
+    ) -> Result<Lookup, StorageError> {
         if let Records::Archive(archive) = records
             && archive.has_deferred_lookups()
             && (self.plan_lookups(item))
@@ -117,7 +133,7 @@ impl LedgerState {
         }
     }
 
-    /// Fails with `DamagedRecord` if the check of `item`'s verdict must wait for a repair.
+    /// Fails with `DamagedRecord` or `NotFetched` if the check of `item`'s verdict must wait.
     pub fn read_checked_records(
         &self,
         item: &SignItem,

@@ -23,7 +23,7 @@ use crate::state::{
     AuditHasher, Batch, Decision, Effects, LedgerState, Lookup, MICROS_PER_SECOND, Records,
     SignBatch, Verdict,
 };
-use crate::storage::{Archive, FileSystem, StorageError};
+use crate::storage::{Archive, FileSystem, HistoryRequest, StorageError};
 use crate::{ReplicaConfig, ReplicaError};
 
 /// See [`Archive::review_filters`].
@@ -53,6 +53,12 @@ pub enum ApplyTask {
     /// Has no completion.
     RemoveSuspendedCopy,
     Install(Checkpoint),
+    InstallPartial {
+        checkpoint: Checkpoint,
+        last_segment: Bytes,
+    },
+    /// Adopts a fetched index, and runs the tasks again that wait for a fetch.
+    UseFetchedFiles,
     Discard,
     Read(Read),
     /// Runs the tasks again that wait for the repair of a record.
@@ -72,6 +78,7 @@ pub enum Read {
     HashCertificates(super::TreeCursor),
     Export { caller: Caller, base: Option<Mark> },
     Archive { caller: Caller, checkpoint: Mark, range: Range<u64> },
+    History { caller: Caller, request: HistoryRequest },
     Status { recipient: StatusRecipient, status: Box<ReplicaStatus> },
     SaveTailIndex,
     Prefix { generation: u64, task: Box<super::PrefixTask> },
@@ -97,6 +104,9 @@ pub struct Applier {
     pub(super) min_free_bytes: u64,
     /// The segments that were compared with quarantined ones since the archive was last truncated.
     pub(super) compared_segment_count: u64,
+    pub(super) needs_whole_copy: bool,
+    /// Whether `blocked_tasks` wait for a fetch, and not for a repair.
+    awaits_fetch: bool,
     slot: Slot,
     rates: KeyRates,
     /// Bytes of the entries since the last checkpoint, and the archive's length at that checkpoint.
@@ -142,6 +152,8 @@ impl Applier {
             max_version,
             min_free_bytes: config.min_free_bytes,
             compared_segment_count: 0,
+            needs_whole_copy: false,
+            awaits_fetch: false,
             slot,
             rates,
             unsaved: (0, archive_len),
@@ -192,6 +204,8 @@ impl Applier {
                 .collect(),
             accepted_losses,
             copy: self.copy,
+            partial_copy: self.archive.create_reader().find_partial_copy(),
+            needs_whole_copy: self.needs_whole_copy,
             generation: self.generation,
             mark: self.state.history.get_mark(),
             header: self.state.header,
@@ -228,6 +242,13 @@ impl Applier {
                     outputs.push(Completion::Blocked(false).into());
                 }
             }
+            ApplyTask::UseFetchedFiles => {
+                self.archive.use_fetched_files()?;
+                if !(self.blocked_tasks.is_empty() && self.blocked_marks.is_empty()) {
+                    self.run_task(ApplyTask::Resume, outputs)?;
+                }
+                outputs.push(Completion::FetchedFilesUsed.into());
+            }
             ApplyTask::DropBlockedEntries => {
                 self.blocked_tasks.retain(|task| !matches!(task, ApplyTask::Apply(_)));
                 self.run_task(ApplyTask::Resume, outputs)?;
@@ -241,11 +262,23 @@ impl Applier {
             {
                 _ = self.try_task(task, outputs)?
             }
-            _ if !self.blocked_tasks.is_empty() => self.blocked_tasks.push_back(task),
+            _ if !self.blocked_tasks.is_empty() => {
+                if self.awaits_fetch {
+                    self.demand_lookups(&task)?;
+                    outputs.push(Completion::AwaitingFetch.into());
+                }
+                self.blocked_tasks.push_back(task)
+            }
             _ => {
                 if let Some(rest) = self.try_task(task, outputs)? {
+                    if self.awaits_fetch {
+                        self.demand_lookups(&rest)?;
+                    }
                     self.blocked_tasks.push_back(rest);
-                    outputs.push(Completion::Blocked(true).into());
+                    outputs.push(match self.awaits_fetch {
+                        true => Completion::AwaitingFetch.into(),
+                        false => Completion::Blocked(true).into(),
+                    });
                 }
             }
         }
@@ -279,9 +312,15 @@ impl Applier {
                     self.blocked_marks.push(mark);
                     Completion::Blocked(true)
                 }
+                Err(StorageError::NotFetched { .. }) => {
+                    self.blocked_marks.push(mark);
+                    Completion::AwaitingFetch
+                }
                 is_contained => Completion::MarkChecked { mark, is_contained: is_contained? },
             },
-            ApplyTask::Resume | ApplyTask::DropBlockedEntries => unreachable!("`run_task` resumes"),
+            ApplyTask::Resume | ApplyTask::DropBlockedEntries | ApplyTask::UseFetchedFiles => {
+                unreachable!("`run_task` resumes")
+            }
             ApplyTask::AppendCopy { offset, records, mark } => {
                 Completion::CopyAppended { archive_len: self.append_copy(offset, &records, mark)? }
             }
@@ -295,6 +334,9 @@ impl Applier {
             }
             ApplyTask::RemoveSuspendedCopy => return self.remove_copy().map(|()| None),
             ApplyTask::Install(checkpoint) => self.replace_state(Some(&checkpoint))?,
+            ApplyTask::InstallPartial { checkpoint, last_segment } => {
+                self.install_partial_copy(&checkpoint, &last_segment)?
+            }
             ApplyTask::Discard => self.replace_state(None)?,
             ApplyTask::Read(read) => {
                 let queue_kind = read.get_queue_kind();
@@ -304,7 +346,7 @@ impl Applier {
                         return Ok(None);
                     }
                     Ok(None) => Completion::Job { queue_kind, output: JobOutput::None },
-                    Err(error) if error.is_damaged_record() => Completion::Job {
+                    Err(error) if error.is_unavailable_record() => Completion::Job {
                         queue_kind,
                         output: JobOutput::ReadFailed { waiter: None },
                     },
@@ -371,8 +413,15 @@ impl Applier {
                 self.context.key_encryption_key.empty_wrong_rewrappings(&self.state, batch)?;
             }
             match batch.as_ref().map_or(Ok(()), |batch| self.check_lookups(batch)) {
-                Err(StorageError::DamagedRecord { .. }) if applied_count == 0 => return Ok(0),
-                Err(StorageError::DamagedRecord { .. }) => break,
+                Err(
+                    error @ (StorageError::DamagedRecord { .. } | StorageError::NotFetched { .. }),
+                ) => {
+                    self.awaits_fetch = !error.is_corruption();
+                    if applied_count == 0 {
+                        return Ok(0);
+                    }
+                    break;
+                }
                 result => result?,
             }
             applied_count += 1;
@@ -454,6 +503,7 @@ impl Applier {
             Read::Archive { caller, checkpoint, range } => {
                 Some(self.read_archive(caller, &checkpoint, range)?)
             }
+            Read::History { caller, request } => Some(self.read_history(caller, request)?),
             Read::Prefix { generation, task } => Some(self.start_prefix_task(generation, *task)?),
             Read::PublicKey(query) => Some(query.create_reply_job(&self.state)),
             Read::SaveTailIndex => self.save_tail_index(),
@@ -475,7 +525,9 @@ impl Read {
             Self::CheckLeaf { .. } | Self::Certify(_) | Self::HashCertificates(_) => {
                 JobQueueKind::Hash
             }
-            Self::Export { .. } | Self::Archive { .. } => JobQueueKind::Export,
+            Self::Export { .. } | Self::Archive { .. } | Self::History { .. } => {
+                JobQueueKind::Export
+            }
             Self::Status { .. } | Self::PublicKey(_) => JobQueueKind::Describe,
             Self::Prefix { .. } => JobQueueKind::Build,
             Self::SaveTailIndex => JobQueueKind::Checkpoint,

@@ -51,7 +51,7 @@ fn hash_trees(
         Some(block) => {
             let end = tree_indexes.end.min(block.last_tree_index + 1);
             match block.read(&archive).map_err(ReplicaError::from) {
-                Err(error) if error.is_damaged_record() => {
+                Err(error) if error.is_unavailable_record() => {
                     return Ok((Vec::new(), tree_indexes.start, end));
                 }
                 content => (content?.trees, end),
@@ -74,7 +74,7 @@ fn hash_trees(
             Ok(certificate) => {
                 hashes.push((index, CertificateHash::from_certificate(&certificate)))
             }
-            Err(error) if error.is_damaged_record() => return Ok((hashes, index, index + 1)),
+            Err(error) if error.is_unavailable_record() => return Ok((hashes, index, index + 1)),
             Err(error) => return Err(error),
         }
     }

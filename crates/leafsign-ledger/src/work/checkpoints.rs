@@ -81,8 +81,8 @@ impl Applier {
     ) -> Result<Job, ReplicaError> {
         let generation = self.generation;
         let contains_base = match base.map_or(Ok(Some(true)), |base| self.contains(&base)) {
-            // The caller asks again, until the record is repaired or has a placeholder.
-            Err(error @ StorageError::DamagedRecord { .. }) => {
+            // The caller asks again, until the record is fetched, is repaired or has a placeholder.
+            Err(error @ (StorageError::DamagedRecord { .. } | StorageError::NotFetched { .. })) => {
                 let result = Err(OperatorError::Unavailable(error.to_string()));
                 let answer = JobOutput::Answer { generation, caller, result };
                 return Ok(Job::new(JobQueueKind::Export, move |_| Ok(answer)));

@@ -16,7 +16,7 @@ use super::computed_summaries::ComputedSummaries;
 use super::tree_search::TreeSearches;
 use crate::ReplicaError;
 use crate::state::{HashedTrees, KeyIndex, StateDigest};
-use crate::storage::{ArchiveReader, FileSystem, ScrubCursor};
+use crate::storage::{ArchiveReader, Fetch, FileSystem, PartialCopy, ScrubCursor};
 use crate::vault::{GeneratedKey, KeyEncryptionKey, PartialKey};
 
 /// A pool of threads with its own bounded queue, so that no kind of work starves another.
@@ -36,6 +36,8 @@ pub enum JobQueueKind {
     Build,
     /// Verifying and repairing the archive.
     Scrub,
+    /// Storing what a partial archive has fetched.
+    Fetch,
     Checkpoint,
 }
 
@@ -69,6 +71,16 @@ pub struct Metrics {
     pub filter_bytes: Option<u64>,
     /// The driver adds these.
     pub stages: Vec<leafsign_flow::StageMetrics>,
+}
+
+/// The output of [`Job::exchange_fetches`].
+#[derive(Clone, Debug)]
+pub struct ExchangeResult {
+    pub generation: u64,
+    pub copy: Option<PartialCopy>,
+    pub fetches: Vec<Fetch>,
+    /// Whether a reply has arrived, so that a failed read may succeed now.
+    pub has_stored: bool,
 }
 
 pub struct Job {
@@ -158,6 +170,7 @@ pub enum JobOutput {
         caller: Caller,
         result: Result<OperatorReply, OperatorError>,
     },
+    Exchanged(ExchangeResult),
     Metrics(Box<Metrics>),
     FreeSpace {
         free_bytes: u64,
@@ -171,7 +184,7 @@ pub enum JobOutput {
         unindexed_offset: Option<u64>,
         has_new_placeholder: bool,
     },
-    /// A read met damage in the archive. The signer repeats it, once `waiter` is declined.
+    /// A read met damage in the archive, or bytes that are not fetched. The signer repeats it, once `waiter` is declined.
     ReadFailed {
         waiter: Option<Waiter>,
     },
@@ -184,7 +197,7 @@ pub enum JobOutput {
 }
 
 impl JobQueueKind {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Tree,
         Self::Hash,
         Self::Describe,
@@ -192,13 +205,14 @@ impl JobQueueKind {
         Self::Export,
         Self::Build,
         Self::Scrub,
+        Self::Fetch,
         Self::Checkpoint,
     ];
 
     pub fn get_thread_count(self) -> usize {
         match self {
             Self::Export => 4,
-            Self::Scrub | Self::Checkpoint => 1,
+            Self::Scrub | Self::Fetch | Self::Checkpoint => 1,
             _ => 2,
         }
     }
@@ -210,7 +224,7 @@ impl JobQueueKind {
             Self::Describe => 1024,
             Self::Hash | Self::Build => 64,
             // The replica queues these itself.
-            Self::Search | Self::Scrub => self.get_thread_count(),
+            Self::Search | Self::Scrub | Self::Fetch => self.get_thread_count(),
             Self::Checkpoint => usize::MAX,
         }
     }
@@ -225,7 +239,9 @@ impl Job {
 
     pub fn run(self, context: &JobContext) -> Result<JobOutput, ReplicaError> {
         match (self.run)(context) {
-            Err(error) if error.is_damaged_record() && self.queue_kind != JobQueueKind::Scrub => {
+            Err(error)
+                if error.is_unavailable_record() && self.queue_kind != JobQueueKind::Scrub =>
+            {
                 Ok(JobOutput::ReadFailed { waiter: None })
             }
             result => result,

@@ -16,6 +16,7 @@ mod computed_summaries;
 mod copies;
 mod describe;
 mod describe_approvals;
+mod history;
 mod jobs;
 mod log_writer;
 mod prefix;
@@ -37,7 +38,8 @@ pub use self::applier::{Applier, ApplyOutput, ApplyTask, Read};
 pub use self::apply_queue::ApplyQueue;
 pub use self::describe::AdminQuery;
 pub use self::jobs::{
-    Caller, Job, JobContext, JobOutput, JobQueueKind, Metrics, StatusRecipient, TreeCursor, Waiter,
+    Caller, ExchangeResult, Job, JobContext, JobOutput, JobQueueKind, Metrics, StatusRecipient,
+    TreeCursor, Waiter,
 };
 pub use self::log_writer::{LogTask, LogWriter};
 pub use self::prefix::{PrefixCheck, PrefixResult, PrefixTask};
@@ -92,6 +94,10 @@ pub enum Completion {
     Replaced(AppliedSummary),
     /// Whether the applier now holds its tasks back, because a lookup needs a damaged record.
     Blocked(bool),
+    /// The applier holds a task back until a fetch of the partial archive has ended.
+    AwaitingFetch,
+    /// Ends [`ApplyTask::UseFetchedFiles`].
+    FetchedFilesUsed,
     /// The applier has applied or dropped every entry that it was given.
     EntriesDropped,
     /// Ends a job, or a [`Read`].

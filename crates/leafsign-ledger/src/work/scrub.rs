@@ -3,7 +3,8 @@
 use bytes::Bytes;
 
 use super::applier::Applier;
-use super::jobs::{Job, JobOutput, JobQueueKind};
+use super::jobs::{Job, JobContext, JobOutput, JobQueueKind};
+use crate::ReplicaError;
 use crate::storage::{ScrubCursor, StorageError};
 
 impl Applier {
@@ -32,7 +33,7 @@ impl Job {
         unindexed_offset: Option<u64>,
         prefix_len: u64,
     ) -> Self {
-        Self::new(JobQueueKind::Scrub, move |context| {
+        Self::create_scrub_job(generation, cursor, move |context| {
             let archive = context.get_archive();
             let mut has_new_placeholder = false;
             for &offset in &lost_offsets {
@@ -74,7 +75,7 @@ impl Job {
         records: Bytes,
         is_verified: bool,
     ) -> Self {
-        Self::new(JobQueueKind::Scrub, move |context| {
+        Self::create_scrub_job(generation, cursor, move |context| {
             let archive = context.get_archive();
             // The state is not replaced while this lock is held, so the history is the peer's.
             let checkpoint_file = context.checkpoint_file.lock();
@@ -105,6 +106,24 @@ impl Job {
                 has_new_placeholder: false,
                 unindexed_offset: None,
             })
+        })
+    }
+
+    /// A step that needs bytes which a partial archive lacks reports no damage, and the next repeats it.
+    fn create_scrub_job(
+        generation: u64,
+        cursor: ScrubCursor,
+        run: impl FnOnce(&JobContext) -> Result<JobOutput, ReplicaError> + Send + 'static,
+    ) -> Self {
+        Self::new(JobQueueKind::Scrub, move |context| match run(context) {
+            Err(error) if error.is_not_fetched() => Ok(JobOutput::Scrubbed {
+                generation,
+                cursor,
+                damaged_offsets: Default::default(),
+                has_new_placeholder: false,
+                unindexed_offset: None,
+            }),
+            result => result,
         })
     }
 }

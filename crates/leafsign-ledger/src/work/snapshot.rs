@@ -33,6 +33,10 @@ pub struct AppliedSummary {
     pub accepted_losses: crate::state::AcceptedLosses,
     /// The records of a suspended catch-up, which follow those of the state.
     pub copy: Option<crate::disk::CopyProgress>,
+    /// `None` for a whole archive. It is current only in the summary of a replaced state.
+    pub partial_copy: Option<crate::storage::PartialCopy>,
+    /// Whether the applier has refused a checkpoint without its history.
+    pub needs_whole_copy: bool,
     pub key_count: usize,
     pub members: Arc<Members>,
     pub replica_changes: Arc<crate::state::ReplicaChangeState>,

@@ -62,7 +62,10 @@ impl Applier {
     /// faulty subtree with an unspent leaf.
     pub(super) fn check_tree(&self, tree_id: TreeId) -> Option<Job> {
         let (key, tree_index) = (self.state.find_key_by_id(tree_id.key_id)?, tree_id.tree_index);
-        if !key.can_skip_tree(tree_index) {
+        // A partial archive cannot show that a record is lost.
+        if !key.can_skip_tree(tree_index)
+            || self.archive.create_reader().find_partial_copy().is_some()
+        {
             return None;
         }
         let job = match key.trees.get(&tree_index) {
@@ -146,7 +149,7 @@ impl Applier {
             let certify = |tree: StoredTree| tree.compute_certificate(context);
             let certificates = trees.into_iter().map(|(tree_id, tree)| match tree.map(certify) {
                 // The leader asks again, and the scrub repairs the record meanwhile.
-                Some(Err(error)) if error.is_damaged_record() => Ok((tree_id, None)),
+                Some(Err(error)) if error.is_unavailable_record() => Ok((tree_id, None)),
                 certificate => Ok((tree_id, certificate.transpose()?)),
             });
             Ok(JobOutput::Certified(certificates.collect::<Result<_, ReplicaError>>()?))

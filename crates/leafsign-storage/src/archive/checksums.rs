@@ -49,6 +49,8 @@ impl Checksums {
         let crosses_len = self.table.list_spans(len..len + 1)?.iter().any(|span| span.start < len);
         self.table.truncate(len)?;
         let last = self.table.lock_for_update(len..len)?.spans.values().next_back().copied();
+        // A restart discards the bytes of an unfinished remote segment.
+        let last = last.filter(|last| last.start >= self.segments.remote.get_local_start());
         // If the file fits the checkpoint, a mismatch can be the segment's, so a peer decides it.
         if let Some(last) = last.filter(|last| last.get_end() != len)
             && !self.has_checksum(&last)?

@@ -7,6 +7,7 @@
 //! | `checksums`, `span_table` | what reveals valid records that were not appended there |
 //! | `prefix`, `block_hashes`, `block_copies`, `record_proofs` | the hashed blocks of the records that have no anchors |
 //! | `index` | the indexes on disk, and the request lookup |
+//! | `remote`, `partial` | the old segments and indexes that a source has not supplied yet |
 //! | `reader`, `search`, `scrub` | reads beside the appends |
 //! | `placeholders`, `placeholder_repair`, `lost_ranges` | what stands in for records that no peer supplies |
 
@@ -18,14 +19,17 @@ mod index;
 mod index_check;
 mod lost_ranges;
 mod migration;
+mod partial;
 mod placeholder_repair;
 mod placeholders;
 mod prefix;
 mod reader;
 mod record;
 mod record_proofs;
+mod remote;
 mod scrub;
 mod search;
+mod segment_names;
 mod segments;
 mod span_table;
 #[cfg(feature = "synthetic")]
@@ -47,6 +51,7 @@ pub use self::index::PlannedLookup;
 use self::index::partition::HashRange;
 use self::index::{Catalog, RequestIndex};
 pub use self::index_check::{IndexCheck, IndexCheckStep};
+pub use self::partial::{FetchLimits, PartialCopy};
 pub use self::reader::ArchiveReader;
 pub use self::record::{
     Attribution, BindingRecord, EVENT_BLOB_KIND, LostRequests, MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN,
@@ -54,6 +59,7 @@ pub use self::record::{
     verify_received_records,
 };
 use self::record::{MAX_REQUEST_ID_LEN, encode_binding, encode_blob};
+pub use self::remote::request::{Fetch, FetchResult, HistoryRequest, IndexListing, ListedFile};
 pub use self::scrub::ScrubCursor;
 pub use self::search::SearchFilter;
 use self::segments::Segments;
@@ -84,6 +90,7 @@ impl Archive {
         len: u64,
     ) -> Result<Self> {
         let segments = Arc::new(Segments::new(file_system, options.archive_segment_len));
+        segments.remote.load_manifest(len, Self::is_index_file)?;
         migration::migrate_single_file(&segments, len)?;
         prefix::load_hashes(&segments)?;
         let checksums = Arc::new(Checksums::new(segments.clone()));
@@ -94,13 +101,15 @@ impl Archive {
         let writer = Writer::open(segments.clone(), checksums.clone(), options, len)?;
         let catalog = Arc::new(Catalog::new(segments, checksums));
         let index = Mutex::new(RequestIndex::open(catalog.clone(), options, &writer)?);
-        Ok(Self {
+        let archive = Self {
             writer,
             index,
             reader: ArchiveReader { catalog },
             options: options.clone(),
             history_hash: None,
-        })
+        };
+        archive.request_missing_index();
+        Ok(archive)
     }
 
     pub fn is_own_file(name: &str) -> bool {
@@ -108,6 +117,7 @@ impl Archive {
             || name == block_hashes::FILE_NAME
             || span_table::SpanTable::is_own_file(name)
             || segments::parse_file_name(name).is_some()
+            || name.starts_with(remote::file::MANIFEST_NAME)
             || Self::is_index_file(name)
     }
 
@@ -356,6 +366,7 @@ impl Archive {
         // A worker may have written another run since the repair.
         catalog.remove_run_file(offset)?;
         *index = RequestIndex::open(catalog.clone(), &self.options, &self.writer)?;
+        self.request_missing_index();
         Ok(true)
     }
 

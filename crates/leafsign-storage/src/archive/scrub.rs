@@ -40,6 +40,10 @@ impl ArchiveReader {
     /// [`Self::list_damage`] reports a record, and an index file is rebuilt.
     pub fn scrub(&self, cursor: &mut ScrubCursor, max_len: usize) -> Result<()> {
         self.update_lost_ranges()?;
+        // The rebuild of its index verifies every fetched record.
+        if self.catalog.segments.remote.is_partial() {
+            return Ok(());
+        }
         let result = match cursor.run_position {
             None => self.scrub_records(cursor, max_len),
             Some((chunks, position)) => self.scrub_run(cursor, chunks, position, max_len),

@@ -17,16 +17,16 @@ use super::frame::{Frame, FrameError, HEADER_LEN, get_frame_len};
 use super::record::{
     Record, describe_damage, has_placeholder, parse_records_at, verify_received_records,
 };
-use crate::document::{ENVELOPE_LEN, decode_document, encode_document};
+use super::remote::RemoteFiles;
+use super::segment_names::FILE_HEADER_LEN;
+pub use super::segment_names::{format_file_name, parse_file_name};
+use crate::document::{decode_document, encode_document};
 use crate::error::ensure_argument;
 use crate::sync_job::FailureLatch;
 use crate::{File, FileSystem, Result, StorageError};
 
 pub const PLACEHOLDER_DETAIL: &str = "is damaged, and no peer has supplied it";
-const FILE_PREFIX: &str = "archive-";
 const FORMAT_VERSION: u32 = 2;
-/// A document with the segment's range of the stream. Archive offsets do not count it.
-const FILE_HEADER_LEN: u64 = ENVELOPE_LEN as u64 + 16;
 /// What a file system reads or writes as a whole.
 const BLOCK_LEN: u64 = 4096;
 const MAX_OPEN_FILE_COUNT: usize = 32;
@@ -37,7 +37,9 @@ const SCAN_MARGIN_LEN: usize = 512;
 const SCAN_READ_LEN: usize = 256 << 10;
 
 pub struct Segments {
+    /// It is `remote`.
     pub file_system: Arc<dyn FileSystem>,
+    pub remote: Arc<RemoteFiles>,
     pub segment_len: u64,
     flushed_len: AtomicU64,
     /// By segment number, least recently opened first.
@@ -79,8 +81,10 @@ struct Unsynced {
 impl Segments {
     pub fn new(file_system: Arc<dyn FileSystem>, segment_len: u64) -> Self {
         assert!((1..=1 << 25).contains(&segment_len), "segment_len {segment_len} is out of range");
+        let remote = Arc::new(RemoteFiles::new(file_system, segment_len));
         Self {
-            file_system,
+            file_system: remote.clone(),
+            remote,
             segment_len,
             flushed_len: AtomicU64::new(0),
             open_files: Mutex::default(),
@@ -317,6 +321,9 @@ impl Segments {
     pub fn truncate(&self, len: u64) -> Result<()> {
         let _guard = self.directory_lock.write();
         self.set_flushed_len(len);
+        if len == 0 {
+            self.remote.remove_remote_files()?;
+        }
         if len < self.get_hashed_len().max(1) {
             self.set_installed_hashes(None);
             self.file_system.remove_file(block_hashes::FILE_NAME)?;
@@ -508,6 +515,9 @@ impl Segments {
         let file = self.file_system.open_file(&name)?;
         let file =
             file.ok_or_else(|| StorageError::from_corruption(&name, "the file is missing"))?;
+        if file.is_remote() {
+            return Ok(file);
+        }
         let header = match file.read_range(0, FILE_HEADER_LEN as usize) {
             Err(error) if error.is_unreadable() => return Err(error),
             result => result.map_err(StorageError::classify_read_error)?,
@@ -555,18 +565,10 @@ impl Segments {
         }
     }
 
-    fn encode_header(&self, number: u64) -> Vec<u8> {
+    pub fn encode_header(&self, number: u64) -> Vec<u8> {
         let fields = [number * self.segment_len, self.segment_len].map(u64::to_le_bytes);
         encode_document(FORMAT_VERSION, fields.as_flattened())
     }
-}
-
-pub fn format_file_name(number: u64) -> String {
-    format!("{FILE_PREFIX}{number:08}")
-}
-
-pub fn parse_file_name(name: &str) -> Option<u64> {
-    name.strip_prefix(FILE_PREFIX)?.parse().ok().filter(|number| name == format_file_name(*number))
 }
 
 /// Adds `offset` to `suspects`, and returns the offset that it evicts.

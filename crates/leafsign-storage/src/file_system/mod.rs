@@ -10,7 +10,7 @@ use std::sync::Arc;
 pub use memory::MemoryFileSystem;
 pub use os::OsFileSystem;
 
-use super::Result;
+use super::{Result, StorageError};
 
 /// One flat directory. Creations, renames and removals are durable after `sync_directory`.
 pub trait FileSystem: Send + Sync + 'static {
@@ -40,6 +40,17 @@ pub trait File: Send + Sync + 'static {
 
     /// Starts reading a range into the page cache, and returns at once.
     fn prefetch_range(&self, _offset: u64, _len: u64) {}
+
+    /// Returns whether the file is another archive's, so that a read can fail with `NotFetched`.
+    fn is_remote(&self) -> bool {
+        false
+    }
+
+    /// Discards the bytes of a remote index file that have failed a checksum, and returns the error of
+    /// their read. Returns `None` for any other file.
+    fn reject_fetched_bytes(&self) -> Option<StorageError> {
+        None
+    }
 
     fn read_range(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         let mut bytes = vec![0; len];

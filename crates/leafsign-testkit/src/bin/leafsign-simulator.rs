@@ -9,7 +9,7 @@ use anyhow::Context;
 use clap::Parser;
 use leafsign_testkit::simulator::{
     DEFAULT_SEED_TIMEOUT, SeedRunner, SimulationSummary, run_layout_seed, run_member_seed,
-    run_seed, start_log,
+    run_partial_seed, run_seed, start_log,
 };
 use tracing_subscriber::filter::Targets;
 
@@ -33,6 +33,9 @@ struct Args {
     /// Add and remove replicas during the faults.
     #[arg(long, conflicts_with = "all_layouts")]
     member_changes: bool,
+    /// Let empty replicas vote before they have the history.
+    #[arg(long, conflicts_with_all = ["all_layouts", "member_changes"])]
+    partial_copies: bool,
     /// Log to standard error with this filter, such as `warn,leafsign=debug`.
     #[arg(long)]
     log: Option<Targets>,
@@ -51,6 +54,7 @@ fn main() -> anyhow::Result<ExitCode> {
         let run_seed = match (args.all_layouts, args.member_changes) {
             (true, _) => run_layout_seed,
             (_, true) => run_member_seed,
+            _ if args.partial_copies => run_partial_seed,
             _ => run_seed,
         };
         runner.run_seeds(seeds, run_seed, |seed, violation| {

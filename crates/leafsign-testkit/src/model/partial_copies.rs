@@ -1,5 +1,4 @@
-//! Voters that lack the old history, and read it from a peer (journal/partial-copies.md). The ledger
-//! does not implement this yet.
+//! Voters that lack the old history, and read it from a peer (journal/partial-copies.md).
 //!
 //! The old history holds one binding. A *partial* replica needs a *part* of that history, an index
 //! page or a record, to look a request up. One replica's memory may alter its lookups.
@@ -28,7 +27,7 @@ pub enum Mutant {
     TreatsUnfetchedAsUnbound,
     /// A part that no running peer supplies gets a placeholder.
     TreatsUnfetchedAsDamaged,
-    /// A follower that passes a binding without the part reports it as checked.
+    /// A follower applies a binding without the part, and so reports it as checked.
     ConfirmsUncheckedBinding,
     /// A peer sends the result of its own lookup, instead of checksummed bytes.
     TrustsPeerVerdict,
@@ -161,7 +160,7 @@ impl Protocol for State {
             Action::Bind { leader, request } => self.logged = Some((request, leader)),
             Action::Check(index) => {
                 let (request, _) = self.logged.expect("a binding is logged");
-                // Without the part it applies the entry, or the loss of the source would stop all keys.
+                // Without the part it waits.
                 let is_confirmed = match self.is_bound(index, request) {
                     Some(is_bound) => !is_bound,
                     None => model.has_mutant(Mutant::ConfirmsUncheckedBinding),

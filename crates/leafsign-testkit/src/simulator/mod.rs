@@ -108,6 +108,19 @@ pub fn run_layout_seed(seed: u64) -> Report {
     run_random_faults(seed, rng, settings)
 }
 
+/// Like [`run_seed`], with an archive of many segments, so that an empty replica votes before it has them.
+pub fn run_partial_seed(seed: u64) -> Report {
+    let mut rng = Rng::with_seed(seed);
+    let settings = Settings {
+        max_history_rate: Some(settings::choose(&mut rng, &[5_000, 20_000, 1_000_000])),
+        has_small_index: rng.bool(),
+        first_version: leafsign_ledger::state::CLUSTER_VERSION,
+        log_retention_len: settings::choose(&mut rng, &[0, 2 << 10]),
+        ..Settings::generate(&mut rng)
+    };
+    run_random_faults(seed, rng, settings)
+}
+
 fn run_random_faults(seed: u64, mut rng: Rng, settings: Settings) -> Report {
     run_scenario(seed, settings, |world| {
         if world.settings.has_unanchored_prefix {

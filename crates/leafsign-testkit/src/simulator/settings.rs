@@ -16,6 +16,8 @@ pub const START_TIME_MS: u64 = 1_800_000_000_000;
 
 /// Short enough that a run seals some segments.
 pub(super) const ARCHIVE_SEGMENT_LEN: u64 = 64 << 10;
+/// Short enough that a few requests leave some segments to fetch.
+const PARTIAL_SEGMENT_LEN: u64 = 2 << 10;
 const SMALL_INDEX: IndexOptions = IndexOptions {
     max_filter_len: 600,
     max_run_chunk_count: 1,
@@ -39,6 +41,9 @@ pub struct Settings {
     pub has_unanchored_prefix: bool,
     /// Whether every run is full, few filters fit, and all but single old retries are deferred.
     pub has_small_index: bool,
+    /// If set, segments are short, an empty replica votes before it has the history, and it fetches
+    /// this many bytes a second in the background.
+    pub max_history_rate: Option<u64>,
     pub follower_commit: bool,
     pub timing: Timing,
     pub log_retention_len: u64,
@@ -100,6 +105,7 @@ impl Settings {
             },
             has_unanchored_prefix: false,
             has_small_index: false,
+            max_history_rate: None,
             follower_commit: rng.u8(..3) > 0,
             timing: Timing {
                 max_pause_ms: choose(rng, &[1000, 2000]),
@@ -168,6 +174,9 @@ impl Settings {
         // The simulated disks are small, and a full one must stop its replica.
         (config.log_retention_len, config.min_free_bytes) =
             (self.log_retention_len, self.min_free_bytes);
+        if let Some(rate) = self.max_history_rate {
+            (config.max_catch_up_len, config.max_history_rate) = (0, rate);
+        }
         config.storage = self.create_storage_options();
         config
     }
@@ -175,7 +184,9 @@ impl Settings {
     pub fn create_storage_options(&self) -> StorageOptions {
         StorageOptions {
             log_segment_len: self.log_segment_len,
-            archive_segment_len: ARCHIVE_SEGMENT_LEN,
+            archive_segment_len: self
+                .max_history_rate
+                .map_or(ARCHIVE_SEGMENT_LEN, |_| PARTIAL_SEGMENT_LEN),
             index: if self.has_small_index { SMALL_INDEX } else { IndexOptions::default() },
             ..StorageOptions::default()
         }

@@ -407,6 +407,11 @@ impl World {
                 let logged_at_ms = self.checker.history.get_entry(mark).logged_at_ms;
                 self.checker.stores.record_promotion(status.id, logged_at_ms);
             }
+            if let Some(status) = replica.status.as_ref().filter(|it| it.catch_up.0.is_some())
+                && status.voting_replicas.contains(&status.id.slot)
+            {
+                self.checker.count_event("partial_voter_statuses");
+            }
             replica.status.iter().for_each(|status| {
                 tracing::trace!(?node, "{}", super::progress::describe_status(status))
             });

@@ -56,6 +56,10 @@ pub struct LedgerConfig {
     pub log_retention_len: Option<u64>,
     /// See [`ReplicaConfig::min_free_bytes`].
     pub min_free_bytes: Option<u64>,
+    /// See [`ReplicaConfig::max_catch_up_len`].
+    pub max_catch_up_len: Option<u64>,
+    /// See [`ReplicaConfig::max_history_rate`].
+    pub max_history_rate: Option<u64>,
     /// See [`leafsign_ledger::storage::IndexOptions::max_filter_len`].
     pub max_filter_len: Option<u64>,
 }
@@ -121,6 +125,8 @@ impl LedgerConfig {
             self.duplicate_head_writes.unwrap_or(config.duplicate_head_writes);
         config.log_retention_len = self.log_retention_len.unwrap_or(config.log_retention_len);
         config.min_free_bytes = self.min_free_bytes.unwrap_or(config.min_free_bytes);
+        config.max_catch_up_len = self.max_catch_up_len.unwrap_or(config.max_catch_up_len);
+        config.max_history_rate = self.max_history_rate.unwrap_or(config.max_history_rate);
         let index = &mut config.storage.index;
         index.max_filter_len = self.max_filter_len.unwrap_or(index.max_filter_len);
         config.storage.thread_count = std::thread::available_parallelism()?.get();

@@ -3,6 +3,7 @@
 mod ageing;
 mod contexts;
 mod lost_records;
+mod partial_copies;
 
 use std::collections::BTreeSet;
 use std::net::TcpListener;

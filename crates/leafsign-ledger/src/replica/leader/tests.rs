@@ -47,6 +47,8 @@ impl Harness {
             placeholder_ranges: Vec::new(),
             accepted_losses: Default::default(),
             copy: None,
+            partial_copy: None,
+            needs_whole_copy: false,
             unknown_ranges: Vec::new(),
             call_time_ms: 0,
             generation: 0,

@@ -2,6 +2,8 @@
 //!
 //! A failed copy resumes after the verified records, from any peer of the same history, also after
 //! a restart. The link gives the chunks only the bandwidth that the log leaves.
+//!
+//! An empty replica takes only the last segment of a long archive, and fetches the others while it votes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,7 +17,7 @@ use leafsign_protocol::operator::{
 use leafsign_protocol::{Mark, Slot};
 
 use crate::disk::{CopyProgress, has_version_5};
-use crate::storage::get_whole_records_len;
+use crate::storage::{Archive, get_whole_records_len};
 use crate::timing::{NODE_TIMEOUT, STATUS_INTERVAL, STEP_TIMEOUT};
 
 /// Requested and unappended bytes: over 140 ms at 100 MB a second.
@@ -39,6 +41,8 @@ pub struct CatchUp {
     is_resumable: bool,
     /// Whether a source's checkpoint has not continued the copy since records last arrived.
     is_refused: bool,
+    /// `None` if the checkpoint is installed only with its whole archive.
+    partial_policy: Option<PartialPolicy>,
     /// When the copy last advanced.
     advanced_at: Duration,
     step: Step,
@@ -48,7 +52,15 @@ pub struct CatchUp {
     events: Vec<CatchUpEvent>,
 }
 
-/// `Install`, `Suspend` and `Abandon` end the catch-up.
+/// When an empty replica installs a checkpoint without the old history.
+#[derive(Clone, Copy, Debug)]
+struct PartialPolicy {
+    /// The longest archive that it copies first.
+    max_whole_len: u64,
+    segment_len: u64,
+}
+
+/// Every event after `Append` ends the catch-up.
 #[derive(Clone, Debug)]
 pub enum CatchUpEvent {
     Request {
@@ -63,6 +75,10 @@ pub enum CatchUpEvent {
         mark: Option<Mark>,
     },
     Install(Checkpoint),
+    InstallPartial {
+        checkpoint: Checkpoint,
+        last_segment: Bytes,
+    },
     /// No source answers. Keep the copied records for the next catch-up.
     Suspend,
     /// Remove the copied records, which may be of another history.
@@ -92,8 +108,10 @@ struct Attempt {
     checkpoint: Checkpoint,
     state: BytesMut,
     state_len: u64,
-    /// Where the archive on disk ended at the start.
+    /// Where the archive on disk ended at the start, or where the last segment starts.
     archive_offset: u64,
+    /// Whether it takes only the last segment, and appends nothing.
+    is_partial: bool,
     /// The next chunk to request.
     next: (Part, u64),
     window: DelayWindow,
@@ -136,6 +154,7 @@ impl CatchUp {
             total_len: 0,
             is_resumable: false,
             is_refused: false,
+            partial_policy: None,
             advanced_at: now,
             step: Step::Waiting { until: now },
             is_appending: false,
@@ -148,6 +167,10 @@ impl CatchUp {
     pub fn resume_copy(&mut self, CopyProgress { mark, archive_len }: CopyProgress) {
         assert!(archive_len > self.applied.1, "the copy ends at {archive_len}, within the state");
         (self.mark, self.archive_len) = (Some(mark), archive_len);
+    }
+
+    pub fn allow_partial_copy(&mut self, max_whole_len: u64, segment_len: u64) {
+        self.partial_policy = Some(PartialPolicy { max_whole_len, segment_len });
     }
 
     pub fn get_status(&self) -> CatchUpStatus {
@@ -260,7 +283,15 @@ impl CatchUp {
         }
         self.total_len = checkpoint.archive_len;
         self.is_resumable = has_version_5(&checkpoint);
-        let (offset, byte_count) = (self.archive_len, checkpoint.archive_len - self.archive_len);
+        let is_empty = self.archive_len == 0 && self.applied.0.is_none();
+        let policy = self.partial_policy.filter(|policy| {
+            let is_long = checkpoint.archive_len > policy.max_whole_len.max(policy.segment_len);
+            is_empty && is_long && self.is_resumable
+        });
+        let offset = policy.map_or(self.archive_len, |policy| {
+            Archive::locate_last_segment(checkpoint.archive_len, policy.segment_len)
+        });
+        let byte_count = checkpoint.archive_len - offset;
         tracing::info!(source = %self.source, offset, byte_count, "copying the archive");
         (self.mark, self.advanced_at) = (Some(checkpoint.mark), now);
         self.step = Step::Copying(Box::new(Attempt {
@@ -268,6 +299,7 @@ impl CatchUp {
             state_len,
             next: (Part::State, checkpoint.state.len() as u64),
             archive_offset: offset,
+            is_partial: policy.is_some(),
             checkpoint,
             window: DelayWindow::new(NODE_TIMEOUT, 2 * MAX_CHUNK_LEN..=MAX_WINDOW_BYTES),
             chunks: BTreeMap::new(),
@@ -280,7 +312,8 @@ impl CatchUp {
     fn advance_attempt(&mut self, now: Duration) {
         let Step::Copying(attempt) = &mut self.step else { return };
         attempt.collect_chunks();
-        let whole_len = if self.is_appending { 0 } else { get_whole_records_len(&attempt.records) };
+        let can_append = !self.is_appending && !attempt.is_partial;
+        let whole_len = if can_append { get_whole_records_len(&attempt.records) } else { 0 };
         if whole_len > 0 {
             self.is_appending = true;
             let records = attempt.records.split_to(whole_len).freeze();
@@ -294,12 +327,16 @@ impl CatchUp {
             requests.push(OperatorRequest::ReadChunk(request));
         }
         if attempt.chunks.is_empty() && !self.is_appending {
-            if self.archive_len != attempt.checkpoint.archive_len {
+            if !attempt.is_partial && self.archive_len != attempt.checkpoint.archive_len {
                 return self.report_damaged_source(now);
             }
             let state = attempt.state.split().freeze();
             let checkpoint = Checkpoint { state, ..attempt.checkpoint.clone() };
-            return self.events.push(CatchUpEvent::Install(checkpoint));
+            let last_segment = attempt.records.split().freeze();
+            return self.events.push(match attempt.is_partial {
+                true => CatchUpEvent::InstallPartial { checkpoint, last_segment },
+                false => CatchUpEvent::Install(checkpoint),
+            });
         }
         requests.into_iter().for_each(|request| self.send_request(request));
     }
@@ -341,7 +378,8 @@ impl Attempt {
 
     /// Returns `None` if the window is full, or if every chunk is requested.
     fn request_next_chunk(&mut self, now: Duration, sequence: u64) -> Option<ChunkRequest> {
-        let buffered_bytes = self.chunks.len() * MAX_CHUNK_LEN + self.records.len();
+        let unappended_len = if self.is_partial { 0 } else { self.records.len() };
+        let buffered_bytes = self.chunks.len() * MAX_CHUNK_LEN + unappended_len;
         if self.window.get_available() == 0 || buffered_bytes >= 2 * MAX_WINDOW_BYTES {
             return None;
         }

@@ -86,7 +86,7 @@ struct State {
     loading_keys: BTreeSet<u64>,
     /// The chunks of the running tasks.
     busy_chunks: Vec<Range<u64>>,
-    /// The chunks of the tasks that wait for the repair of a record.
+    /// The chunks of the tasks that wait for the repair or the fetch of a record.
     blocked_chunks: Vec<Range<u64>>,
     repair_count: u64,
     running_task_count: usize,
@@ -326,6 +326,7 @@ impl Catalog {
         self.state_changed.wait_while(&mut self.state.lock(), |state| {
             let has_task = state.running_task_count > 0
                 || state.find_chunk_task().or_else(|| state.find_merge_task()).is_some()
+                || self.find_remote_run_task(state).is_some()
                 || self.find_partition_task(state).is_some()
                 || !state.loading_keys.is_empty()
                 || !state.unfiltered_keys.is_empty()
@@ -354,6 +355,9 @@ impl Catalog {
             Some(offset) if has_damaged_run(&state) => {
                 Err(self.segments.report_damage(offset, "is needed to rebuild an index"))
             }
+            None if has_damaged_run(&state) && self.segments.remote.is_partial() => {
+                Err(StorageError::NotFetched { file: "the records of a damaged index".into() })
+            }
             _ => Ok(()),
         }
     }
@@ -367,7 +371,7 @@ impl Catalog {
         match kind {
             _ if state.failure.is_some() => None,
             TaskKind::IndexChunk => state.find_chunk_task(),
-            TaskKind::Merge => state.find_merge_task(),
+            TaskKind::Merge => state.find_merge_task().or_else(|| self.find_remote_run_task(state)),
             TaskKind::MergePartition => self.find_partition_task(state),
             TaskKind::LoadFilter => (state.garbage.pop_front().map(Task::Free))
                 .or_else(|| state.key_usage.take().map(Task::ReviewFilters))
@@ -378,10 +382,24 @@ impl Catalog {
         }
     }
 
+    /// Returns the rebuild of the latest remote run whose records have arrived. An adopted index repeats
+    /// its source's errors, so it is no independent check. One rebuild runs at a time, beside the merges.
+    fn find_remote_run_task(&self, state: &State) -> Option<Task> {
+        let remote = state.runs.iter().rev().filter(|run| run.file.is_remote());
+        let mut coverages = remote.map(|run| run.get_coverage());
+        if coverages.clone().any(|coverage| state.busy_chunks.contains(&coverage.chunks)) {
+            return None;
+        }
+        let coverage = coverages.find(|coverage| state.is_available(&coverage.chunks))?;
+        (coverage.range.start >= self.segments.remote.get_local_start())
+            .then(|| Task::Build { chunks: coverage.chunks.clone(), start: coverage.range.start })
+    }
+
     /// Only one thread takes these, so no range needs to be marked as busy.
     fn find_partition_task(&self, state: &State) -> Option<Task> {
         if !self.writes_partitions.load(Ordering::Relaxed)
-            || state.partitions.full_runs.iter().any(|run| run.file.is_damaged())
+            || (state.partitions.full_runs.iter())
+                .any(|run| run.file.is_damaged() || run.file.is_remote())
         {
             return None;
         }
@@ -405,8 +423,11 @@ impl Catalog {
         state.busy_chunks.retain(|busy| Some(busy) != chunks.as_ref());
         match result {
             Ok(()) => {}
-            Err(StorageError::DamagedRecord { .. }) if state.repair_count != repair_count => {}
-            Err(StorageError::DamagedRecord { .. }) => state.blocked_chunks.extend(chunks),
+            Err(StorageError::DamagedRecord { .. } | StorageError::NotFetched { .. }) => {
+                if state.repair_count == repair_count {
+                    state.blocked_chunks.extend(chunks)
+                }
+            }
             // The input that failed its checksum is the next task.
             Err(error @ StorageError::Corrupt { .. }) => {
                 tracing::warn!(%error, "an index is damaged")
@@ -546,6 +567,7 @@ impl State {
             chunk_count <= self.options.max_run_chunk_count
                 && first.chunks.start % chunk_count == 0
                 && last.chunks.end == first.chunks.start + chunk_count
+                && !runs.iter().any(|run| run.file.is_remote())
                 && !lens.any(|len| kept_range.contains(len))
                 && runs.iter().map(|run| run.file.get_len()).sum::<u64>() <= max_merge_len
                 && self.is_available(&(first.chunks.start..last.chunks.end))

@@ -66,9 +66,10 @@ use self::read_pool::ReadPool;
 use self::recent::{CHUNKS_PER_GENERATION, RecentFilter};
 use self::result_cache::ResultCache;
 pub use self::run::{Run, parse_file_name, remove_other_files};
+pub use self::run_file::{FILE_HEADER_LEN as RUN_HEADER_LEN, RunFile};
 pub use self::tail::TailIndex;
 use self::terms::{Request, TermHasher, ZONE_LEN, mix_bits};
-use self::view::IndexView;
+pub use self::view::IndexView;
 pub use super::record::Placeholder;
 use super::record::{BindingRecord, Record, parse_records_at};
 use super::writer::{Writer, start_thread};
@@ -167,6 +168,7 @@ impl RequestIndex {
             Err(error @ StorageError::DamagedRecord { .. }) => {
                 tracing::error!(%error, "lookups will fail until the record is repaired");
             }
+            Err(StorageError::NotFetched { .. }) => {}
             result => result?,
         }
         Ok(index)
@@ -222,7 +224,7 @@ impl RequestIndex {
     /// Passes the closed chunks to the builder. `writer` must be flushed.
     pub fn flush(&mut self, writer: &Writer) -> Result<()> {
         match self.index_missing_records(writer) {
-            Err(StorageError::DamagedRecord { .. }) => {}
+            Err(StorageError::DamagedRecord { .. } | StorageError::NotFetched { .. }) => {}
             result => result?,
         }
         self.publish_closed_chunks()

@@ -3,11 +3,13 @@
 //! It holds only a fingerprint of each request, so a match is a candidate that the run then decides.
 //! Entries are sorted by key first, so one aligned page answers a lookup, and a key's pages are adjacent.
 
+use std::hash::Hasher;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 
 use super::run_file::{FILE_HEADER_LEN, FrameReader, RunFile, RunFileWriter};
 use super::terms::{HASH_BITS, REMAINDER_BITS, mix_bits};
@@ -50,6 +52,7 @@ pub struct Partition {
     pub run_ids: Vec<u64>,
     /// The first sort key of each page.
     fences: Vec<[u8; 8]>,
+    id: OnceLock<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -102,7 +105,21 @@ impl Partition {
             .map_err(|error| StorageError::from_corruption(&name, error))?;
         let mut fences = vec![[0; 8]; page_count as usize];
         file.read_bytes(locate_page(fences.len()), fences.as_flattened_mut())?;
-        Ok(Self { file, range, run_ids, fences })
+        Ok(Self { file, range, run_ids, fences, id: OnceLock::new() })
+    }
+
+    /// Returns a hash of what determines the pages: the range, the runs and the fences.
+    pub fn get_id(&self) -> u64 {
+        *self.id.get_or_init(|| {
+            let mut hasher = SipHasher13::new();
+            hasher.write(&leafsign_protocol::encode(&(self.range, &self.run_ids)));
+            hasher.write(self.fences.as_flattened());
+            hasher.finish()
+        })
+    }
+
+    pub fn get_fences_start(&self) -> u64 {
+        locate_page(self.fences.len())
     }
 
     pub fn get_fences_len(&self) -> u64 {
@@ -197,7 +214,7 @@ impl PartitionWriter {
         assert_eq!(output.append_bytes(fences.as_flattened())?, locate_page(fences.len()));
         let footer = Footer { run_ids, page_count: fences.len() as u64 };
         let file = output.finish(&leafsign_protocol::encode(&footer))?;
-        Ok(Partition { file, range, run_ids: footer.run_ids, fences })
+        Ok(Partition { file, range, run_ids: footer.run_ids, fences, id: OnceLock::new() })
     }
 
     /// Moves the first entries of `block` that fit to the page, or else writes the page.

@@ -18,8 +18,9 @@ const RUN_INDEX_BITS: u32 = MAX_RUN_COUNT.ilog2();
 impl Builder<'_> {
     /// Returns the durable partition of `range` that covers all full runs of `set`.
     pub fn merge_partition(&self, set: &PartitionSet, range: HashRange) -> Result<Partition> {
-        let slot = Some(set.find_slot(*range.get_terms().start())).filter(|slot| slot.is_usable());
-        let slot = slot.cloned().unwrap_or_default();
+        let slot = Some(set.find_slot(*range.get_terms().start()));
+        let slot =
+            slot.filter(|slot| slot.is_usable() && !slot.is_remote()).cloned().unwrap_or_default();
         let mut added = self.read_uncovered_entries(set, &slot, range)?.peekable();
         let run_ids = set.full_runs.iter().map(|run| run.id).collect();
         let mut writer =

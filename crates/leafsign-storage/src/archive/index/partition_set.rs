@@ -177,9 +177,10 @@ impl PartitionSet {
             true => self.full_runs.len() - slot.covered_end + slot.stale_indexes.len(),
             false => self.full_runs.len(),
         };
-        let counts = self.slots.iter().map(count_lacking);
-        let (number, count) = counts.clone().enumerate().rev().max_by_key(|(_, count)| *count)?;
-        let lacking_count = counts.map(|count| count as u64).sum::<u64>();
+        let counts =
+            self.slots.iter().map(|slot| count_lacking(slot) + usize::from(slot.is_remote()));
+        let (number, count) = counts.enumerate().rev().max_by_key(|(_, count)| *count)?;
+        let lacking_count = self.slots.iter().map(|slot| count_lacking(slot) as u64).sum::<u64>();
         let slot_len = ENTRY_LEN * self.binding_count / self.slots.len() as u64;
         let range = HashRange { depth: self.get_depth(), number: number as u64 };
         (count > 0)
@@ -240,6 +241,11 @@ impl Slot {
     /// Returns whether the slot has a partition in which no read has found damage.
     pub fn is_usable(&self) -> bool {
         self.partition.as_ref().is_some_and(|partition| !partition.file.is_damaged())
+    }
+
+    /// Returns whether another archive has built the partition. No merge may repeat its errors.
+    pub fn is_remote(&self) -> bool {
+        self.partition.as_ref().is_some_and(|partition| partition.file.is_remote())
     }
 
     pub fn covers_run(&self, run_index: usize) -> bool {

@@ -245,7 +245,12 @@ impl RequestIndex {
             // The lookup would wait for the rebuild of the run, and with it every other request.
             let awaits_rebuild = matches!(result, ReadResult::Failed(StorageError::Corrupt { .. }))
                 && self.catalog.start_rebuilds();
-            if !awaits_rebuild && task.view.content_version == self.view.content_version {
+            let awaits_fetch =
+                matches!(result, ReadResult::Failed(StorageError::NotFetched { .. }));
+            if !awaits_rebuild
+                && !awaits_fetch
+                && task.view.content_version == self.view.content_version
+            {
                 self.retry_reads.deferred.remove(&task.get_key());
                 self.store_result(&task, result);
             }
@@ -257,6 +262,8 @@ impl RequestIndex {
             ReadResult::Listed(records) => {
                 ListedRecords { end: task.view.get_indexed_len(), records }
             }
+            // The next preparation repeats the reads.
+            ReadResult::Failed(StorageError::NotFetched { .. }) => return,
             // The lookup then searches all runs by itself.
             ReadResult::LikelyRetry | ReadResult::Failed(_) => ListedRecords::default(),
         };

@@ -183,6 +183,8 @@ impl Run {
             && range.start.cmp(&next_offset) == chunks.start.cmp(&next_number)
             && previous.is_none_or(|previous| previous.hash_key == footer.hash_key)
             && (range.end > segments.get_flushed_len()
+                // Its source has this history.
+                || file.is_remote()
                 || segments.read_unverified(*offset, checksum.len()).is_ok_and(|bytes| bytes == checksum)
                 // No rebuild would pass a damaged record, whose request only this run knows.
                 || match segments.verify_records(range.start..offset + 1) {

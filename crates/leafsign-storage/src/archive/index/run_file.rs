@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use crate::archive::frame::{Frame, HEADER_LEN, append_frame, get_frame_len};
 use crate::archive::writer::WRITEBACK_LEN;
 use crate::document::{ENVELOPE_LEN, decode_document, encode_document};
+use crate::error::ensure_argument;
 use crate::{File, FileSystem, Result, StorageError};
 
 const FORMAT_VERSION: u32 = 2;
@@ -24,6 +25,7 @@ pub struct RunFile {
     pub name: String,
     file: Arc<dyn File>,
     len: u64,
+    footer_start: u64,
     is_damaged: AtomicBool,
 }
 
@@ -59,7 +61,8 @@ impl RunFile {
             unreachable!("the header's payload has 16 bytes");
         };
         let (start, len) = (u64::from_le_bytes(start), u64::from_le_bytes(end));
-        let file = Self { name: name.to_owned(), file, len, is_damaged: AtomicBool::new(false) };
+        let (name, is_damaged) = (name.to_owned(), AtomicBool::new(false));
+        let file = Self { name, file, len, footer_start: start, is_damaged };
         let mut footer = Vec::new();
         let mut frames = FrameReader::new(&file, start..len);
         while let Some(payload) = frames.read_frame()? {
@@ -70,6 +73,24 @@ impl RunFile {
 
     pub fn get_len(&self) -> u64 {
         self.len
+    }
+
+    pub fn get_footer_start(&self) -> u64 {
+        self.footer_start
+    }
+
+    /// Returns whether another archive has built this file.
+    pub fn is_remote(&self) -> bool {
+        self.file.is_remote()
+    }
+
+    /// Returns the bytes in `range` for another archive, which verifies them.
+    pub fn read_unverified(&self, range: Range<u64>) -> Result<Vec<u8>> {
+        let (name, len) = (&self.name, self.len);
+        ensure_argument!(range.start <= range.end && range.end <= len, "{name} lacks {range:?}");
+        ensure_argument!(!self.is_damaged(), "{name} is being rebuilt");
+        let result = self.file.read_range(range.start, (range.end - range.start) as usize);
+        result.map_err(|error| self.convert_read_error(error))
     }
 
     /// Starts the first disk read of a [`FrameReader`] at `position`.
@@ -85,6 +106,10 @@ impl RunFile {
     /// Fills `output` with what `append_bytes` wrote at `position`.
     pub fn read_bytes(&self, position: u64, output: &mut [u8]) -> Result<()> {
         let len = output.len() + output.len().div_ceil(MAX_PAYLOAD_LEN) * HEADER_LEN;
+        if self.is_remote() {
+            // Otherwise each frame would take a round trip.
+            self.file.prefetch_range(position, len as u64);
+        }
         let mut frames = FrameReader::new(self, position..position + len as u64);
         frames.read_len = MAX_READ_LEN;
         for part in output.chunks_mut(MAX_PAYLOAD_LEN) {
@@ -122,10 +147,21 @@ impl RunFile {
         Ok(None)
     }
 
-    /// Also schedules the rebuild of the run.
+    /// Also schedules the rebuild of the run, or another fetch of a remote one.
     pub fn report_damage(&self, detail: impl ToString) -> StorageError {
+        if let Some(error) = self.file.reject_fetched_bytes() {
+            tracing::warn!(self.name, cause = detail.to_string(), "fetching an index again");
+            return error;
+        }
         self.is_damaged.store(true, Ordering::Relaxed);
         StorageError::from_corruption(&self.name, detail)
+    }
+
+    fn convert_read_error(&self, error: StorageError) -> StorageError {
+        match error.classify_read_error() {
+            StorageError::Corrupt { detail, .. } => self.report_damage(detail),
+            error => error,
+        }
     }
 }
 
@@ -158,13 +194,14 @@ impl RunFileWriter {
 
     /// Makes the file durable under its final name.
     pub fn finish(mut self, footer: &[u8]) -> Result<RunFile> {
-        let fields = [self.append_bytes(footer)?, self.get_position()].map(u64::to_le_bytes);
+        let footer_start = self.append_bytes(footer)?;
+        let fields = [footer_start, self.get_position()].map(u64::to_le_bytes);
         self.file.write_at(0, &encode_document(FORMAT_VERSION, fields.as_flattened()))?;
         self.write_buffer()?;
         self.file_system.rename_file(&format!("{}.tmp", self.name), &self.name)?;
         self.file_system.sync_directory()?;
         let Self { name, file, written_len: len, .. } = self;
-        Ok(RunFile { name, file, len, is_damaged: AtomicBool::new(false) })
+        Ok(RunFile { name, file, len, footer_start, is_damaged: AtomicBool::new(false) })
     }
 
     fn write_buffer(&mut self) -> Result<()> {
@@ -209,10 +246,7 @@ impl<'a> FrameReader<'a> {
         let start = self.buffer.len();
         self.buffer.resize(start + len as usize, 0);
         let result = self.file.file.read_at(self.unread.start, &mut self.buffer[start..]);
-        result.map_err(|error| match error.classify_read_error() {
-            StorageError::Corrupt { detail, .. } => self.file.report_damage(detail),
-            error => error,
-        })?;
+        result.map_err(|error| self.file.convert_read_error(error))?;
         self.unread.start += len;
         self.read_len = (2 * self.read_len).min(MAX_READ_LEN);
         Ok(())

@@ -1,6 +1,7 @@
 mod damage;
 mod migration;
 mod misplacement;
+mod partial;
 mod partitions;
 mod placeholders;
 mod prefix;

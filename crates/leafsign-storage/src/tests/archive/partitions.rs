@@ -95,7 +95,7 @@ impl File for CountingFile {
     }
 }
 
-fn create_small_options(max_filter_len: u64) -> StorageOptions {
+pub(super) fn create_small_options(max_filter_len: u64) -> StorageOptions {
     let index = IndexOptions {
         max_filter_len,
         max_run_chunk_count: 4,
@@ -105,7 +105,7 @@ fn create_small_options(max_filter_len: u64) -> StorageOptions {
     StorageOptions { index, ..create_options() }
 }
 
-fn open_partitioned(
+pub(super) fn open_partitioned(
     disk: &MemoryFileSystem,
     options: &StorageOptions,
     len: u64,

@@ -8,7 +8,7 @@ use leafsign_protocol::operator::{
 use leafsign_protocol::signer::Readiness;
 use leafsign_protocol::{LogPosition, Slot};
 
-use super::archive::describe_unverified_archive;
+use super::archive::{describe_partial_copies, describe_unverified_archive};
 use super::{ReplicaRow, State};
 use crate::commands::cluster::lost_records::describe_lost_records;
 
@@ -69,13 +69,20 @@ fn assess_quorum(
         if let Some(advice) = fault.or(stall).or(describe_unverified_archive(statuses)) {
             return (State::Degraded, Some(advice));
         }
+        let partial_copies = describe_partial_copies(statuses);
         if !idle.is_empty() {
             let remedy = describe_later_generation(statuses).unwrap_or(
                 "A replica that is started rejoins by itself; for a lost machine, run `leafsign cluster replace`.".into(),
             );
-            return (State::Degraded, Some(format!("not voting: {}. {remedy}", idle.join(", "))));
+            let note = partial_copies.map_or(String::new(), |advice| format!(" Also {advice}"));
+            return (
+                State::Degraded,
+                Some(format!("not voting: {}. {remedy}{note}", idle.join(", "))),
+            );
         }
-        if let Some(advice) = describe_full_disks(statuses).or(describe_move(statuses)) {
+        if let Some(advice) =
+            describe_full_disks(statuses).or(describe_move(statuses)).or(partial_copies)
+        {
             return (State::Degraded, Some(advice));
         }
         if !signers.iter().any(|signer| signer.is_connected && signer.has_session) {
@@ -127,10 +134,15 @@ fn describe_later_generation(statuses: &[&ReplicaStatus]) -> Option<String> {
     ))
 }
 
-/// Returns whether `slot` is ready, and every ready replica in `statuses` counts its vote.
+/// Returns whether `slot` is ready or only lacks the old history, and every ready replica in `statuses` counts its vote.
 pub fn is_voting(statuses: &[&ReplicaStatus], slot: Slot) -> bool {
     let mut ready = statuses.iter().filter(|status| status.readiness == Readiness::Ready);
-    ready.clone().any(|status| status.id.slot == slot)
+    let is_standby =
+        |it: &&ReplicaStatus| it.catch_up.0.is_some() && it.voting_replicas.contains(&slot);
+    ready
+        .clone()
+        .chain(statuses.iter().filter(|it| is_standby(it)))
+        .any(|status| status.id.slot == slot)
         && ready.all(|status| status.voting_replicas.contains(&slot))
 }
 

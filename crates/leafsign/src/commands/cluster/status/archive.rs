@@ -1,6 +1,20 @@
-//! What the operator should know about the verification of an archive's unanchored prefix.
+//! What the operator should know about partial archives, and the verification of an unanchored prefix.
 
-use leafsign_protocol::operator::{ArchiveVerification, ReplicaStatus};
+use leafsign_protocol::operator::{ArchiveVerification, ReplicaStatus, Role};
+
+/// Returns advice while a replica takes part without the old history.
+pub fn describe_partial_copies(statuses: &[&ReplicaStatus]) -> Option<String> {
+    let partial = statuses.iter().filter(|it| it.catch_up.0.is_some() && it.role != Role::Detached);
+    let mut names = Vec::from_iter(partial.map(|status| status.id.slot.to_string()));
+    names.sort_unstable();
+    (!names.is_empty()).then(|| {
+        format!(
+            "not a full copy yet: {}. Such a replica votes, and fetches the old history in the background. \
+             Replace no other replica's disk until it has finished.",
+            names.join(", ")
+        )
+    })
+}
 
 /// Returns advice while a replica defers the requests of the keys in the prefix.
 pub fn describe_unverified_archive(statuses: &[&ReplicaStatus]) -> Option<String> {

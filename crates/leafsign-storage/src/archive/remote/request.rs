@@ -1,0 +1,82 @@
+//! What a partial archive asks of a source. A source sends only bytes of its files, never the result of
+//! a lookup, so the receiver verifies their checksums and stays an independent check (D1).
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use leafsign_protocol::operator::MAX_CHUNK_LEN;
+use leafsign_protocol::{Mark, Slot};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub enum HistoryRequest {
+    /// The bytes in `range` of the archive of a history that has `mark`.
+    Records { mark: Mark, range: Range<u64> },
+    /// An encoded [`IndexListing`] of the runs that end by `end`, in a history that has `mark`.
+    /// The source first verifies its index file `suspect_id`.
+    Listing { mark: Mark, end: u64, suspect_id: Option<u64> },
+    /// These ranges, each of the listed file with that ID, concatenated.
+    IndexBytes(Vec<(u64, Range<u64>)>),
+}
+
+/// A request to send.
+#[derive(Clone, Debug)]
+pub struct Fetch {
+    pub request: HistoryRequest,
+    /// Whether no read waits for it.
+    pub is_background: bool,
+}
+
+/// The end of a [`Fetch`].
+#[derive(Clone, Debug)]
+pub struct FetchResult {
+    pub request: HistoryRequest,
+    /// The source and its reply, or `None` after a refusal or a timeout.
+    pub reply: Option<(Slot, Bytes)>,
+}
+
+/// The index files of one source.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct IndexListing {
+    pub hash_key: [u8; 16],
+    /// The end of the full runs. The source soon merges the later ones.
+    pub full_len: u64,
+    pub files: Vec<ListedFile>,
+}
+
+/// A run or a partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListedFile {
+    pub name: String,
+    /// A hash of what the file lists. Files with one ID have the same bytes.
+    pub id: u64,
+    pub len: u64,
+    /// Opening the file reads only its *outline*: the header, and the bytes from this position on.
+    pub outline_start: u64,
+}
+
+impl HistoryRequest {
+    /// Returns the mark that the source's history must have.
+    pub fn find_mark(&self) -> Option<Mark> {
+        match self {
+            Self::Records { mark, .. } | Self::Listing { mark, .. } => Some(*mark),
+            Self::IndexBytes(_) => None,
+        }
+    }
+
+    /// Returns the length of the reply, which is unknown for a listing.
+    pub fn find_reply_len(&self) -> Option<u64> {
+        let measure = |range: &Range<u64>| range.end.saturating_sub(range.start);
+        match self {
+            Self::Records { range, .. } => Some(measure(range)),
+            Self::Listing { .. } => None,
+            Self::IndexBytes(ranges) => {
+                Some(ranges.iter().map(|(_, range)| measure(range)).fold(0, u64::saturating_add))
+            }
+        }
+    }
+
+    pub(crate) fn has_valid_len(&self) -> bool {
+        self.find_reply_len().is_none_or(|len| (1..=MAX_CHUNK_LEN as u64).contains(&len))
+    }
+}

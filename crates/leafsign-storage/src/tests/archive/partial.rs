@@ -1,0 +1,253 @@
+//! An archive that fetches its old segments and their index from a source.
+
+use leafsign_protocol::{Mark, Slot};
+
+use super::partitions::{create_small_options, open_partitioned};
+use super::*;
+use crate::{FetchLimits, FetchResult, HistoryRequest};
+
+const COUNT: u64 = 1500;
+const DEMANDS_ONLY: FetchLimits = FetchLimits { demanded_len: 1 << 20, background_len: 0 };
+const WITH_BACKGROUND: FetchLimits = FetchLimits { background_len: 3000, ..DEMANDS_ONLY };
+/// Far more than any of these copies needs.
+const MAX_ROUND_COUNT: usize = 2000;
+
+struct Replica {
+    disk: MemoryFileSystem,
+    options: StorageOptions,
+    archive: Archive,
+    /// The length at which a restart opens the archive.
+    saved_len: u64,
+}
+
+impl Replica {
+    /// Each `seed` gives the index another hash key.
+    fn create_empty(seed: u8) -> Self {
+        let options = StorageOptions { hash_seed: [seed; 16], ..create_small_options(1 << 20) };
+        let disk = MemoryFileSystem::new();
+        let archive = open_partitioned(&disk, &options, 0).unwrap();
+        Self { disk, options, archive, saved_len: 0 }
+    }
+
+    fn create_full(seed: u8) -> Self {
+        let mut replica = Self::create_empty(seed);
+        replica.append_bindings(0..COUNT);
+        replica.restart().unwrap();
+        replica
+    }
+
+    fn create_partial(source: &Self) -> Self {
+        let (mut replica, len) = (Self::create_empty(9), source.archive.len());
+        let start = Archive::locate_last_segment(len, SEGMENT_LEN);
+        let bytes = source.archive.create_reader().read_unverified(start, (len - start) as usize);
+        replica.archive.start_partial_copy(Mark::default(), len, &bytes.unwrap()).unwrap();
+        replica.append_bindings(0..0);
+        replica
+    }
+
+    fn append_bindings(&mut self, numbers: std::ops::Range<u64>) {
+        self.saved_len = fill_archive(&mut self.archive, numbers);
+    }
+
+    fn restart(&mut self) -> Result<()> {
+        open_partitioned(&self.disk, &self.options, self.saved_len).map(|it| self.archive = it)
+    }
+
+    fn is_partial(&self) -> bool {
+        self.archive.create_reader().find_partial_copy().is_some()
+    }
+
+    /// Sends one round of requests, and returns the bytes of their replies.
+    fn fetch_with(
+        &mut self,
+        limits: FetchLimits,
+        mut answer: impl FnMut(&HistoryRequest) -> Option<Vec<u8>>,
+    ) -> Result<usize> {
+        let reader = self.archive.create_reader();
+        let fetches = reader.take_fetches(limits, || Some((Mark::default(), self.saved_len)));
+        let results = Vec::from_iter(fetches.into_iter().map(|fetch| FetchResult {
+            reply: answer(&fetch.request).map(|bytes| (Slot(0), bytes.into())),
+            request: fetch.request,
+        }));
+        let len = results.iter().flat_map(|it| &it.reply).map(|(_, bytes)| bytes.len()).sum();
+        reader.finish_fetches(results)?;
+        self.archive.use_fetched_files().map(|()| len)
+    }
+
+    fn fetch_from(&mut self, source: &Self, limits: FetchLimits) -> Result<usize> {
+        self.fetch_with(limits, |request| source.archive.create_reader().read_history(request).ok())
+    }
+
+    /// Asserts that the lookup of `number` waits only for fetches, and then has the result of `source`.
+    fn check_number(&mut self, source: &Self, number: u64) {
+        for _ in 0..MAX_ROUND_COUNT {
+            match find_number(&self.archive, number) {
+                Err(StorageError::NotFetched { .. }) => {
+                    self.fetch_from(source, DEMANDS_ONLY).unwrap()
+                }
+                result => {
+                    assert_eq!(result.unwrap(), find_number(&source.archive, number).unwrap());
+                    return assert!(!self.archive.create_reader().has_suspected_damage());
+                }
+            };
+        }
+        panic!("the lookup of {number} does not finish");
+    }
+
+    fn finish_copy(&mut self, source: &Self) {
+        for _ in 0..MAX_ROUND_COUNT {
+            if !self.is_partial() {
+                assert_eq!(list_files(&self.disk, "archive-remote"), [""; 0]);
+                assert!(
+                    read_files(&self.disk, "archive-0") == read_files(&source.disk, "archive-0")
+                );
+                return;
+            }
+            self.fetch_from(source, WITH_BACKGROUND).unwrap();
+        }
+        panic!("the copy does not finish");
+    }
+}
+
+#[test]
+fn answers_lookups_from_a_small_part_of_the_history() {
+    let source = Replica::create_full(1);
+    let mut replica = Replica::create_partial(&source);
+    for number in [3, COUNT / 2, COUNT - 1, COUNT + 5] {
+        replica.check_number(&source, number);
+    }
+    let missing_len = replica.archive.create_reader().find_partial_copy().unwrap().missing_len;
+    assert!(missing_len > source.archive.len() * 3 / 4, "only {missing_len} bytes are missing");
+}
+
+#[test]
+fn finds_no_request_absent_while_its_source_fails() {
+    let source = Replica::create_full(1);
+    let mut replica = Replica::create_partial(&source);
+    for has_index in [false, true] {
+        for _ in 0..10 {
+            assert!(!prepare_numbers(&mut replica.archive, [700], true));
+            let result = find_number(&replica.archive, 700);
+            assert!(
+                matches!(result, Err(StorageError::NotFetched { .. })),
+                "{has_index}: {result:?}"
+            );
+            replica.fetch_with(WITH_BACKGROUND, |_| None).unwrap();
+        }
+        assert!(!replica.archive.create_reader().has_suspected_damage());
+        replica.check_number(&source, COUNT - 1);
+    }
+}
+
+#[test]
+fn ends_with_the_files_that_it_would_have_built() {
+    let mut source = Replica::create_full(1);
+    let mut replica = Replica::create_partial(&source);
+    replica.check_number(&source, 0);
+    for archive in [&mut source, &mut replica] {
+        archive.append_bindings(COUNT..COUNT + 300);
+    }
+    replica.finish_copy(&source);
+    for archive in [&mut source, &mut replica] {
+        archive.restart().unwrap();
+    }
+    assert!(read_files(&replica.disk, RUN_PREFIX) == read_files(&source.disk, RUN_PREFIX));
+    check_bindings(&replica.archive, COUNT + 300, 1);
+}
+
+/// A source with altered memory could leave a request out of its index in the same way.
+#[test]
+fn does_not_keep_an_index_that_lacks_a_request() {
+    let (source, mut faulty) = (Replica::create_full(1), Replica::create_empty(1));
+    for number in 0..COUNT {
+        let mut binding = create_binding(number, number);
+        if number == 701 {
+            binding.request_id = "request-xyz".into();
+        }
+        faulty.archive.append_binding(&binding).unwrap();
+        if number % 100 == 0 {
+            faulty.archive.append_blob(1, &[number as u8; 200]).unwrap();
+        }
+    }
+    faulty.append_bindings(0..0);
+    faulty.restart().unwrap();
+    assert_eq!(faulty.archive.len(), source.archive.len());
+    assert_eq!(find_number(&faulty.archive, 701).unwrap(), None);
+
+    let mut replica = Replica::create_partial(&source);
+    for _ in 0..MAX_ROUND_COUNT {
+        let answer = |request: &HistoryRequest| {
+            let is_records = matches!(request, HistoryRequest::Records { .. });
+            let archive = if is_records { &source.archive } else { &faulty.archive };
+            archive.create_reader().read_history(request).ok()
+        };
+        replica.fetch_with(WITH_BACKGROUND, answer).unwrap();
+    }
+    assert!(!replica.is_partial());
+    check_bindings(&replica.archive, COUNT, 1);
+}
+
+#[test]
+fn fetches_an_index_page_again_that_fails_its_checksum() {
+    let source = Replica::create_full(1);
+    let mut replica = Replica::create_partial(&source);
+    replica.check_number(&source, COUNT - 1);
+    assert!(find_number(&replica.archive, 5).is_err());
+    let alter_reply = |request: &HistoryRequest| {
+        let bytes = source.archive.create_reader().read_history(request).ok()?;
+        Some(bytes.into_iter().map(|byte| byte ^ 1).collect())
+    };
+    assert!(replica.fetch_with(DEMANDS_ONLY, alter_reply).unwrap() > 0);
+    replica.check_number(&source, 5);
+}
+
+#[test]
+fn forgets_the_copy_when_it_is_emptied() {
+    let source = Replica::create_full(1);
+    for is_truncated in [false, true] {
+        let mut replica = Replica::create_partial(&source);
+        replica.check_number(&source, 0);
+        replica.saved_len = 0;
+        match is_truncated {
+            true => replica.archive.truncate(0).unwrap(),
+            false => replica.restart().unwrap(),
+        }
+        assert!(!replica.is_partial());
+        assert_eq!(list_files(&replica.disk, "archive"), [""; 0]);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    #[test]
+    fn finishes_through_crashes_merges_and_changes_of_the_source(seed: u64) {
+        let mut rng = Rng::with_seed(seed);
+        let mut sources = [1, 2].map(Replica::create_full);
+        let (mut replica, mut index, mut count) = (Replica::create_partial(&sources[0]), 0, COUNT);
+        for _ in 0..60 {
+            let source = &sources[index];
+            match rng.u8(..10) {
+                0 => index = 1 - index,
+                1 | 2 => {
+                    inject_fault(&replica.disk, &mut rng);
+                    _ = (0..5).try_for_each(|_| replica.fetch_from(source, WITH_BACKGROUND).map(drop));
+                    restart_machine(&replica.disk, &mut rng);
+                    replica.restart().unwrap();
+                }
+                3 => {
+                    let numbers = count..count + rng.u64(..60);
+                    count = numbers.end;
+                    sources.iter_mut().chain([&mut replica]).for_each(|it| it.append_bindings(numbers.clone()));
+                }
+                4..7 => _ = replica.fetch_from(source, WITH_BACKGROUND).unwrap(),
+                _ => replica.check_number(source, rng.u64(..count + 300)),
+            }
+        }
+        replica.finish_copy(&sources[index]);
+        restart_machine(&replica.disk, &mut rng);
+        replica.restart().unwrap();
+        prop_assert!(!replica.is_partial());
+        check_bindings(&replica.archive, count, 7);
+    }
+}

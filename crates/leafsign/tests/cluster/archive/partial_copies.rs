@@ -1,0 +1,88 @@
+//! Real replicas that take part before the old history has arrived.
+
+use leafsign_client::Signature;
+use leafsign_testkit::ageing::{AgeOptions, age_cluster};
+
+use super::*;
+
+/// Returns a ledger with `years` of synthetic history after the returned signatures. A replica fetches
+/// almost none of it in the background.
+fn start_aged_ledger(years: f64) -> (Fixture, Vec<Signature>) {
+    let settings =
+        "max_catch_up_len = 0\nmax_history_rate = 1\ntiming.checkpoint_interval_ms = 500";
+    let builder = create_builder().ledger_toml(settings);
+    let fixture = Fixture::start_with_key(builder, "--params h10w4 --max-rate 1000");
+    let signatures = fixture.sign_batch_on(0, "old", 20);
+    let options = AgeOptions {
+        years,
+        bytes_per_binding: 85,
+        max_indexed_count: 300_000,
+        full_key_count: 0,
+        has_partitions: true,
+        copies_indexes: true,
+    };
+    age_cluster(&fixture.cluster, &options).unwrap();
+    fixture.cluster.wait_until_ready();
+    (fixture, signatures)
+}
+
+fn wait_for_advice(fixture: &Fixture, expected_text: &str, full_copy_count: usize) {
+    wait_until(&format!("the status starts with {expected_text:?}"), || {
+        let status = fixture.cluster.get_cluster_status();
+        let advice = status["advice"].as_str()?;
+        (advice.starts_with(expected_text) && status["full_copy_count"] == full_copy_count)
+            .then_some(())
+    });
+}
+
+/// Asserts that the retries of `signatures` match, and adds new ones with the request IDs `prefix-*`.
+fn sign_old_and_new(fixture: &Fixture, signatures: &mut Vec<Signature>, prefix: &str) {
+    for (retry, expected) in fixture.sign_batch_on(0, "old", 20).iter().zip(&*signatures) {
+        assert!(retry.replayed && retry.bytes == expected.bytes);
+    }
+    signatures.extend(fixture.sign_batch_on(0, prefix, 20));
+    let leaves = collect_distinct_leaves(&fixture.get_public_key("key"), signatures);
+    assert_eq!(leaves.len(), signatures.len());
+}
+
+fn replace_disk(fixture: &Fixture, slot: usize) {
+    let node = fixture.cluster.get_ledger(slot);
+    node.kill();
+    node.wipe_data();
+    node.start();
+    wait_for_advice(fixture, &format!("not a full copy yet: ledger-{slot}."), 2);
+}
+
+#[test]
+fn empty_replica_checks_signatures_without_the_history() {
+    let (fixture, mut signatures) = start_aged_ledger(0.2);
+    replace_disk(&fixture, 2);
+    let status = fixture.run_shell("leafsign cluster status");
+    assert!(status.contains("follower, not ready") && status.contains(": 0% of "), "{status}");
+    // Each signature then needs the vote and the check of ledger-2. One of these has supplied its index.
+    for node in &fixture.cluster.ledgers[..2] {
+        node.kill();
+        sign_old_and_new(&fixture, &mut signatures, &node.name);
+        node.start();
+        wait_for_advice(&fixture, "not a full copy yet: ledger-2.", 2);
+    }
+    let log = fixture.cluster.get_ledger(2).read_log();
+    assert!(!log.contains("damaged"), "{log}");
+}
+
+#[test]
+fn partial_replica_resumes_and_becomes_a_full_copy() {
+    let (fixture, mut signatures) = start_aged_ledger(0.0002);
+    replace_disk(&fixture, 2);
+    let node = fixture.cluster.get_ledger(2);
+    node.edit_config([("max_history_rate", (1 << 30).into())]);
+    node.restart();
+    fixture.run_shell("leafsign cluster status --wait --timeout 90");
+    assert_eq!(fixture.cluster.get_cluster_status()["full_copy_count"], 3);
+    assert_eq!(node.read_log().matches("voting before the history has arrived").count(), 1);
+    let [own, expected] =
+        [2, 0].map(|slot| std::fs::read(get_segment_path(&fixture.cluster.ledgers[slot])));
+    assert!(own.unwrap() == expected.unwrap());
+    fixture.cluster.get_ledger(0).kill();
+    sign_old_and_new(&fixture, &mut signatures, "new");
+}
