@@ -88,13 +88,13 @@ impl EndpointPool {
         self.url_count
     }
 
-    /// Returns the index of each present endpoint whose URL index `is_selected` accepts.
+    /// Returns the index of each present endpoint whose URL index `is_selected` accepts, least loaded first.
     pub fn list_endpoints(&self, is_selected: impl Fn(usize) -> bool) -> Vec<usize> {
         let policy = self.policy.lock();
-        policy
-            .list_endpoints()
-            .filter(|&index| is_selected(self.endpoints[index].url_index))
-            .collect()
+        let is_listed = |index: &usize| is_selected(self.endpoints[*index].url_index);
+        let mut indexes = Vec::from_iter(policy.list_endpoints().filter(is_listed));
+        indexes.sort_by_key(|&index| policy.get_in_flight_count(index));
+        indexes
     }
 
     /// Gives the URL one endpoint for each of `pairs`. Those whose first address remains keep their connection.

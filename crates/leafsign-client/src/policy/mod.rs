@@ -74,6 +74,11 @@ impl RetryPolicy {
         (0..self.healths.len()).filter(|&index| self.healths[index].status != Status::Removed)
     }
 
+    /// Returns the running attempts of endpoint `index`.
+    pub fn get_in_flight_count(&self, index: usize) -> u32 {
+        self.healths[index].in_flight_count
+    }
+
     /// Adds another address of the endpoint that [`Self::new`] got at `url_index`. Returns its index,
     /// which is that of a removed address if one is idle.
     pub fn add_endpoint(&mut self, url_index: usize) -> usize {

@@ -34,6 +34,10 @@ fn reply_with_index(request: &Received) -> Action {
     Action::Reply(vec![request.signer_index as u8])
 }
 
+fn hang_on_post(request: &Received) -> Action {
+    if request.method == http::Method::GET { Action::ReplyEmpty(200) } else { Action::Hang }
+}
+
 impl NamedSigners {
     async fn start(signer_count: u8, script: fn(&Received) -> Action) -> Self {
         let (listeners, port) = loop {
@@ -149,11 +153,7 @@ async fn call_fails_at_once_if_no_address_has_a_valid_certificate() {
 
 #[tokio::test]
 async fn pipeline_fills_a_window_at_each_address() {
-    let signers = NamedSigners::start(3, |request| match request.method {
-        http::Method::GET => Action::ReplyEmpty(200),
-        _ => Action::Hang,
-    })
-    .await;
+    let signers = NamedSigners::start(3, hang_on_post).await;
     let client = signers.create_client().with_public_key("key", bytes::Bytes::new());
     while client.probe_endpoints().await < 3 {}
     let (mut pipeline, mut request_count) = (BatchPipeline::new("key", [0]), 0);
@@ -168,6 +168,28 @@ async fn pipeline_fills_a_window_at_each_address() {
     {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
+}
+
+/// Otherwise a new instance would get work only once the others' windows overflow.
+#[tokio::test]
+async fn pipeline_prefers_the_least_loaded_address() {
+    let signers = NamedSigners::start(8, hang_on_post).await;
+    let client = signers.create_client().with_public_key("key", bytes::Bytes::new());
+    while client.probe_endpoints().await < 8 {}
+    let (mut pipeline, mut signer_indexes) = (BatchPipeline::new("key", [0]), Vec::new());
+    for id in ["first-group", "second-group"] {
+        let request = BatchRequest { request_id: Some(id.into()), message: vec![0].into() };
+        pipeline.push(&client, request, Default::default());
+        pipeline.flush(&client);
+        let has_id = |post: &Received| String::from_utf8_lossy(&post.body).contains(id);
+        signer_indexes.push(loop {
+            match signers.mocks.get_posts().into_iter().find(has_id) {
+                Some(post) => break post.signer_index,
+                None => tokio::time::sleep(Duration::from_millis(10)).await,
+            }
+        });
+    }
+    assert_ne!(signer_indexes[0], signer_indexes[1]);
 }
 
 #[tokio::test]
