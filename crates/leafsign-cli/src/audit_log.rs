@@ -1,4 +1,5 @@
 //! The exported audit log: JSON Lines with one record per line, and the ledger's head last.
+//! An export that continues another starts with that one's head.
 
 use std::collections::HashMap;
 use std::io::{BufRead, Read, Write};
@@ -44,6 +45,8 @@ pub struct TrustedHashes {
     pub expected: Option<[u8; 32]>,
     /// Of the first records of the file.
     pub earlier: Option<[u8; 32]>,
+    /// Of the records before the file. Without it, a file that lacks them is refused.
+    pub start: Option<[u8; 32]>,
 }
 
 /// What a valid export contains.
@@ -51,6 +54,8 @@ pub struct TrustedHashes {
 pub struct ExportSummary {
     #[serde(flatten)]
     pub head: AuditHead,
+    /// The records before the file, which were not checked.
+    pub start_record_count: u64,
     pub binding_count: u64,
     pub key_count: usize,
     /// Leading records that a trusted hash covers.
@@ -72,7 +77,14 @@ struct GapLine {
     gap: AuditGap,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StartLine {
+    start: AuditHead,
+}
+
 enum Line {
+    Start(StartLine),
     Blank,
     Gap(GapLine),
     Record(AuditRecord),
@@ -98,6 +110,14 @@ impl FormattedRecords {
     }
 }
 
+/// Returns the lines that an export has for `page`.
+pub fn format_page_lines(page: &AuditPage) -> Vec<u8> {
+    let mut text = Vec::new();
+    page.records.iter().for_each(|record| append_line(&mut text, record));
+    page.gap.into_iter().for_each(|gap| append_line(&mut text, &GapLine { gap }));
+    text
+}
+
 fn append_line(text: &mut Vec<u8>, value: &impl Serialize) {
     serde_json::to_writer(&mut *text, value).expect("records and heads have a JSON encoding");
     text.push(b'\n');
@@ -106,6 +126,17 @@ fn append_line(text: &mut Vec<u8>, value: &impl Serialize) {
 impl<W: Write> ExportWriter<W> {
     pub fn new(writer: W, expected_head: AuditHead) -> Self {
         Self { writer, head: AuditHead::default(), expected_head, gaps: Vec::new() }
+    }
+
+    /// Makes the export continue the records up to `start`. Call it before any record is written.
+    pub fn write_start(&mut self, start: AuditHead) -> anyhow::Result<()> {
+        if start.record_count > 0 {
+            let mut line = Vec::new();
+            append_line(&mut line, &StartLine { start });
+            self.writer.write_all(&line)?;
+        }
+        self.head = start;
+        Ok(())
     }
 
     pub fn list_gaps(&self) -> &[AuditGap] {
@@ -170,6 +201,26 @@ pub fn verify_export(
         line_number += 1;
         match line {
             Ok(Line::Blank) => {}
+            Ok(Line::Start(StartLine { start })) => {
+                let (count, hash) = (start.record_count, hex::encode(start.hash));
+                if let Some(head) = stated_head.take() {
+                    ensure!(
+                        head == *start && summary.head == head,
+                        "line {line_number} continues an export of {count} records with the hash {hash}, \
+                         but the {} records before it have the hash {}",
+                        summary.head.record_count,
+                        hex::encode(summary.head.hash)
+                    );
+                } else {
+                    ensure!(
+                        summary.head.record_count == 0 && trusted.start == Some(start.hash),
+                        "line {line_number} continues an export of {count} records with the hash {hash}; \
+                         name the earlier exports first, or pass the last one's hash as --start-hash"
+                    );
+                    (summary.head, summary.start_record_count) = (*start, count);
+                    earlier_record_count = (trusted.earlier == trusted.start).then_some(count);
+                }
+            }
             _ if stated_head.is_some() => {
                 bail!("line {line_number} follows the head, which must be the last line")
             }
@@ -223,6 +274,10 @@ pub fn verify_export(
         )),
         None => error,
     })?;
+    ensure!(
+        trusted.start.is_none() || summary.start_record_count > 0,
+        "the file starts with the log's first record, so it has no use for --start-hash"
+    );
     if trusted.earlier.is_some() {
         summary.trusted_record_count = earlier_record_count
             .context("no prefix of the records has the hash given by --earlier-hash")?;
@@ -260,7 +315,9 @@ fn parse_line(text: &str) -> serde_json::Result<Line> {
     }
     let parse_head = |error| serde_json::from_str(text).map(Line::Head).map_err(|_| error);
     let parse_gap = |error| serde_json::from_str(text).map(Line::Gap).map_err(|_| error);
-    serde_json::from_str(text).map(Line::Record).or_else(parse_head).or_else(parse_gap)
+    let parse_start = |error| serde_json::from_str(text).map(Line::Start).map_err(|_| error);
+    let record = serde_json::from_str(text).map(Line::Record);
+    record.or_else(parse_head).or_else(parse_gap).or_else(parse_start)
 }
 
 fn check_head(actual: &AuditHead, expected: &AuditHead) -> anyhow::Result<()> {
@@ -319,7 +376,7 @@ mod tests {
         let mut writer = ExportWriter::new(Vec::new(), head);
         // The last record is later than the head.
         let records = leaves.iter().chain(&[("late", 0)]).map(create_record).collect();
-        let page = AuditPage { records, next_cursor: None, head: None, gap: None };
+        let page = AuditPage { records, next_cursor: None, head: None, gap: None, history: None };
         writer.write_records(&FormattedRecords::new(page)).unwrap();
         (
             String::from_utf8(writer.write_head().unwrap())
@@ -388,11 +445,38 @@ mod tests {
         let (lines, head) = create_export(&[("a", 0), ("a", 1)]);
         let (forged_lines, _) = create_export(&[("a", 9), ("a", 1)]);
         for (trusted, record_count) in [
-            (TrustedHashes { expected: Some(head.hash), earlier: None }, 2),
-            (TrustedHashes { expected: None, earlier: Some(earlier.hash) }, 1),
+            (TrustedHashes { expected: Some(head.hash), ..Default::default() }, 2),
+            (TrustedHashes { earlier: Some(earlier.hash), ..Default::default() }, 1),
         ] {
             assert_eq!(verify_lines(&lines, &trusted).unwrap().trusted_record_count, record_count);
             assert!(verify_lines(&forged_lines, &trusted).is_err());
+        }
+    }
+
+    #[test]
+    fn checks_a_continued_export_only_behind_its_start() {
+        let (first, start) = create_export(&[("a", 0)]);
+        let create_continuation = |leaf_index| {
+            let (mut lines, _) = create_export(&[("a", 0), ("a", leaf_index)]);
+            lines[0] = serde_json::to_string(&StartLine { start }).unwrap();
+            lines
+        };
+        let verify_parts = |parts: &[Vec<String>], start| {
+            verify_lines(&parts.concat(), &TrustedHashes { start, ..Default::default() })
+        };
+        let summary = verify_parts(&[first.clone(), create_continuation(1)], None).unwrap();
+        assert_eq!((summary.head.record_count, summary.start_record_count), (2, 0));
+        let summary = verify_parts(&[create_continuation(1)], Some(start.hash)).unwrap();
+        assert_eq!((summary.head.record_count, summary.start_record_count), (2, 1));
+        for (parts, start, expected) in [
+            (vec![create_continuation(1)], None, "pass the last one's hash as --start-hash"),
+            (vec![create_continuation(1)], Some([0; 32]), "--start-hash"),
+            (vec![first.clone(), create_continuation(0)], None, "is reused"),
+            (vec![first[1..].to_vec(), create_continuation(1)], None, "the 0 records before it"),
+            (vec![create_export(&[("b", 0)]).0, create_continuation(1)], None, "line 3 continues"),
+        ] {
+            let error = verify_parts(&parts, start).unwrap_err();
+            assert!(error.contains(expected), "{error}");
         }
     }
 

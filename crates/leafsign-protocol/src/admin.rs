@@ -282,6 +282,10 @@ impl AdminReply {
                     "this signer's release cannot report the loss of {gap}; upgrade the signer"
                 )));
             }
+            Self::Audit(page) => {
+                page.history = None;
+                return Ok(self);
+            }
             _ => return Ok(self),
         };
         for key in keys {

@@ -1,5 +1,7 @@
 //! Audit records: every binding and admin action, in ledger order.
 
+mod history;
+
 use std::fmt;
 
 use compact_str::CompactString;
@@ -8,6 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
 use utoipa::{IntoParams, ToSchema};
 
+pub use self::history::{AuditHistory, RestorePoint, find_divergence};
 use crate::{Attributes, Refusal, format_token_id};
 
 /// Filters of one page of a search; a record must match all that are set.
@@ -45,6 +48,9 @@ pub struct AuditPage {
     /// Lost records that follow this page's, and that may have matched. Absent if there are none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gap: Option<AuditGap>,
+    /// For admins, from cluster version 5 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history: Option<AuditHistory>,
 }
 
 /// Records that every replica has lost, and whose loss an operator has accepted.
@@ -56,13 +62,13 @@ pub struct AuditGap {
     pub byte_count: u64,
 }
 
-/// The postcard encoding of a page's `next_cursor` and `gap`. Without a gap it has the bytes of an
+/// The postcard encoding of a page's `next_cursor`, `gap` and `history`. With only the first it has the bytes of an
 /// `Option`, which wire version 5 expects.
 #[derive(Serialize, Deserialize)]
 enum Continuation {
     End,
     Next(u64),
-    Gap(AuditGap, Option<u64>),
+    Extended(Option<u64>, Option<AuditGap>, Option<AuditHistory>),
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Deserialize, ToSchema)]
@@ -119,9 +125,9 @@ impl Serialize for AuditPage {
         if serializer.is_human_readable() {
             return Self::serialize(self, serializer);
         }
-        let continuation = match self.gap {
-            Some(gap) => Continuation::Gap(gap, self.next_cursor),
-            None => self.next_cursor.map_or(Continuation::End, Continuation::Next),
+        let continuation = match (self.gap, self.history.clone()) {
+            (None, None) => self.next_cursor.map_or(Continuation::End, Continuation::Next),
+            (gap, history) => Continuation::Extended(self.next_cursor, gap, history),
         };
         (&self.records, continuation, self.head).serialize(serializer)
     }
@@ -133,12 +139,12 @@ impl<'de> Deserialize<'de> for AuditPage {
             return Self::deserialize(deserializer);
         }
         let (records, continuation, head) = Deserialize::deserialize(deserializer)?;
-        let (gap, next_cursor) = match continuation {
-            Continuation::End => (None, None),
-            Continuation::Next(cursor) => (None, Some(cursor)),
-            Continuation::Gap(gap, next_cursor) => (Some(gap), next_cursor),
+        let (next_cursor, gap, history) = match continuation {
+            Continuation::End => (None, None, None),
+            Continuation::Next(cursor) => (Some(cursor), None, None),
+            Continuation::Extended(next_cursor, gap, history) => (next_cursor, gap, history),
         };
-        Ok(Self { records, next_cursor, head, gap })
+        Ok(Self { records, next_cursor, head, gap, history })
     }
 }
 
@@ -342,7 +348,13 @@ mod tests {
     #[test]
     fn page_without_a_gap_keeps_its_encodings() {
         for next_cursor in [None, Some(300)] {
-            let mut page = AuditPage { records: Vec::new(), next_cursor, head: None, gap: None };
+            let mut page = AuditPage {
+                records: Vec::new(),
+                next_cursor,
+                head: None,
+                gap: None,
+                history: None,
+            };
             assert_eq!(
                 crate::encode(&page),
                 crate::encode(&(&page.records, next_cursor, page.head))

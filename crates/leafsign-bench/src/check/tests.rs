@@ -318,7 +318,13 @@ impl AuditLog for GrowingLog {
         }
         self.returned_count.fetch_add(records.len() as u64, Ordering::Relaxed);
         let head = AuditHead { record_count: Self::HEAD_RECORD_COUNT, hash: [0; 32] };
-        Ok(AuditPage { records, next_cursor: Some(cursor), head: Some(head), gap: None })
+        Ok(AuditPage {
+            records,
+            next_cursor: Some(cursor),
+            head: Some(head),
+            history: None,
+            gap: None,
+        })
     }
 }
 

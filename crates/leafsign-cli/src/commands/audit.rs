@@ -1,10 +1,13 @@
-//! `leafsign audit`: search, export and verify the audit log.
+//! `leafsign audit`: search, follow, export and verify the audit log.
 
-use std::io::BufReader;
+mod cursor;
+mod tail;
+
+use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use bytes::Bytes;
 use indicatif::{ProgressBar, ProgressFinish};
 use leafsign_client::Client;
@@ -14,6 +17,7 @@ use rayon::prelude::*;
 use serde_json::json;
 use tokio::task::spawn_blocking;
 
+use self::cursor::{AuditCursor, CursorFile, LogEnd, RestoreOptions};
 use crate::audit_log::{ExportWriter, FormattedRecords, TrustedHashes, verify_export};
 use crate::audit_search::{
     MergedRecords, PagePipeline, SearchedFile, SignedLeaf, find_signed_leaf, list_record_digests,
@@ -21,7 +25,7 @@ use crate::audit_search::{
 use crate::connection::run_with_client;
 use crate::input::open_input;
 use crate::output::{print_bytes, print_result, start_array_document};
-use crate::output_file::OutputFile;
+use crate::output_file::{Destination, OutputFile, find_destination};
 use crate::time::{format_time, parse_time_ms};
 use crate::tokens::resolve_token_id;
 use crate::{GlobalOptions, UsageError};
@@ -33,24 +37,35 @@ const FORMAT_TASK_RECORD_COUNT: usize = 2000;
 pub enum Action {
     /// Print the records that match every filter, oldest first
     Search(SearchArgs),
-    /// Write the whole log as JSON Lines, ending in the ledger's head
+    /// Print the records after a saved cursor, as JSON Lines
+    Tail(tail::Args),
+    /// Write the log as JSON Lines, ending in the ledger's head
     Export {
         /// Standard output (-) by default
         #[arg(long, short, value_name = "FILE")]
         output: Option<PathBuf>,
+        /// Continue the export that last used this file, and save the new position in it
+        #[arg(long, value_name = "FILE")]
+        cursor_file: Option<PathBuf>,
+        #[command(flatten)]
+        restore: RestoreOptions,
     },
     /// Print the log's current record count and hash
     Head,
     /// Check an export offline for edited, missing or reordered records, and for a leaf that appears twice
     Verify {
-        /// The export; - is standard input
-        file: PathBuf,
-        /// The hash that `audit export` printed for this file
+        /// The export, and those that continue it, in order; - is standard input
+        #[arg(required = true, value_name = "FILE")]
+        files: Vec<PathBuf>,
+        /// The hash that `audit export` printed for the last file
         #[arg(long, value_name = "HEX", value_parser = parse_hash)]
         expected_hash: Option<[u8; 32]>,
         /// A hash from an earlier `audit head` or export, which this file must extend
         #[arg(long, value_name = "HEX", value_parser = parse_hash)]
         earlier_hash: Option<[u8; 32]>,
+        /// The hash of the export that the first file continues, to check it without that export
+        #[arg(long, value_name = "HEX", value_parser = parse_hash)]
+        start_hash: Option<[u8; 32]>,
     },
 }
 
@@ -93,25 +108,34 @@ pub fn run(action: Action, options: &GlobalOptions) -> anyhow::Result<ExitCode> 
         Action::Search(args) => {
             run_with_client(options, async |client| search_log(&client, args, options).await)
         }
-        Action::Export { output: None } if options.json => {
+        Action::Tail(args) => tail::run(args, options),
+        Action::Export { output: None, .. } if options.json => {
             Err(UsageError("with --json, `audit export` needs --output FILE".into()).into())
         }
-        Action::Export { output } => {
+        Action::Export { output, cursor_file: Some(cursor_path), restore } => {
+            let output = output.as_deref().unwrap_or(Path::new("-"));
+            run_with_client(options, async |client| {
+                let head = continue_export(&client, output, &cursor_path, &restore).await?;
+                print_result(options, &head, format_head)
+            })
+        }
+        Action::Export { output, .. } => {
             let file = OutputFile::create(output.as_deref().unwrap_or(Path::new("-")))?;
             run_with_client(options, async |client| {
                 let head = get_head(&client).await?;
-                write_export(&client, file, head).await?;
+                write_export(&client, file, Default::default(), head).await?;
                 print_result(options, &head, format_head)
             })
         }
         Action::Head => run_with_client(options, async |client| {
             print_result(options, &get_head(&client).await?, format_head)
         }),
-        Action::Verify { file, expected_hash, earlier_hash } => verify_file(
-            &file,
-            &TrustedHashes { expected: expected_hash, earlier: earlier_hash },
-            options,
-        ),
+        Action::Verify {
+            files,
+            expected_hash: expected,
+            earlier_hash: earlier,
+            start_hash: start,
+        } => verify_files(&files, &TrustedHashes { expected, earlier, start }, options),
     }
 }
 
@@ -196,12 +220,46 @@ async fn create_queries(client: &Client, args: SearchArgs) -> anyhow::Result<Vec
     Ok(digests.into_iter().map(create_query).collect())
 }
 
-/// Stops at `head`, so the export ends even if the log grows faster than it is read.
-async fn write_export(client: &Client, file: OutputFile, head: AuditHead) -> anyhow::Result<()> {
-    let mut pages = PagePipeline::start(client, AuditQuery::default(), FormattedRecords::new);
+/// Saves the cursor after the export, so that a crash between the two loses no record.
+async fn continue_export(
+    client: &Client,
+    output: &Path,
+    cursor_path: &Path,
+    restore: &RestoreOptions,
+) -> anyhow::Result<AuditHead> {
+    let (cursor_file, cursor) = CursorFile::open(cursor_path)?;
+    // No later export has the records of that file.
+    ensure!(
+        cursor.is_none()
+            || !matches!(find_destination(output)?, Destination::File(it) if it.exists()),
+        "{} exists, and a continued export lacks the earlier records; give it a new name",
+        output.display()
+    );
+    let file = OutputFile::create(output)?;
+    let end = LogEnd::fetch(client).await?;
+    let mut cursor = cursor.unwrap_or_else(|| AuditCursor::from_log_start(&end));
+    cursor.enter_history(&end, restore.accept_restore)?;
+    let start_head = cursor.get_head().context(
+        "`audit tail` left this cursor behind lost records; run it again to the end of the log",
+    )?;
+    write_export(client, file, (cursor.create_query(), start_head), end.head).await?;
+    cursor_file.save_cursor(&AuditCursor::from_log_end(&end))?;
+    Ok(end.head)
+}
+
+/// Writes the records of `query`, which follow `start_head`. Stops at `head`, so the export ends even if
+/// the log grows faster than it is read.
+async fn write_export(
+    client: &Client,
+    file: OutputFile,
+    (query, start_head): (AuditQuery, AuditHead),
+    head: AuditHead,
+) -> anyhow::Result<()> {
+    let mut pages = PagePipeline::start(client, query, FormattedRecords::new);
     let runtime = tokio::runtime::Handle::current();
     let write_pages = move || {
         let mut writer = ExportWriter::new(file, head);
+        writer.write_start(start_head)?;
         let progress_bar =
             ProgressBar::new(head.record_count).with_finish(ProgressFinish::AndClear);
         while !writer.is_complete()
@@ -225,13 +283,19 @@ async fn get_head(client: &Client) -> anyhow::Result<AuditHead> {
     page.head.context("this needs an admin token; `audit search` shows a team its own records")
 }
 
-fn verify_file(
-    path: &Path,
+/// An error's line number counts the lines of all files.
+fn verify_files(
+    paths: &[PathBuf],
     trusted: &TrustedHashes,
     options: &GlobalOptions,
 ) -> anyhow::Result<ExitCode> {
-    let verify = || verify_export(BufReader::new(open_input(path)?), trusted);
-    let summary = verify().with_context(|| path.display().to_string())?;
+    let mut reader: Box<dyn Read + Send> = Box::new(std::io::empty());
+    for path in paths {
+        reader =
+            Box::new(reader.chain(open_input(path).with_context(|| path.display().to_string())?));
+    }
+    let names = Vec::from_iter(paths.iter().map(|path| path.display().to_string()));
+    let summary = verify_export(BufReader::new(reader), trusted).context(names.join(" + "))?;
     let mut document = json!(summary);
     document["valid"] = true.into();
     print_result(options, &document, |_| {
@@ -242,6 +306,12 @@ fn verify_file(
             summary.key_count,
             summary.trusted_record_count
         );
+        if summary.start_record_count > 0 {
+            let count = summary.start_record_count;
+            text += &format!(
+                "\nThe first {count} records are in earlier exports, and were not checked."
+            );
+        }
         if !summary.rollbacks.is_empty() {
             text += "\nThe ledger was rolled back. The signatures of its lost histories are not in this file, and were not checked:\n";
             text.extend(summary.rollbacks.iter().map(format_record));

@@ -10,6 +10,10 @@ pub fn clone_standard_input() -> std::io::Result<File> {
     Ok(std::io::stdin().as_handle().try_clone_to_owned()?.into())
 }
 
+pub fn clone_standard_output() -> std::io::Result<File> {
+    Ok(std::io::stdout().as_handle().try_clone_to_owned()?.into())
+}
+
 /// Windows shows whether a device or a pipe is writable only when it is opened.
 pub fn check_write_access(_path: &Path) -> std::io::Result<()> {
     Ok(())

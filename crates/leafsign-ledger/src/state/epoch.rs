@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use leafsign_protocol::audit::RestorePoint;
 use leafsign_protocol::{KeyId, LogPosition, TokenHash, is_mutant};
 
 use super::check::{ApplyError, CheckFailure, ensure};
@@ -78,6 +79,7 @@ impl LedgerState {
                 self.void_leaves(&restore.voided_leaves)?;
                 self.record_restore(restore.new_admin_token_hash)?;
                 self.enter_generation(restore);
+                self.record_restore_point(records);
             }
         }
         Ok(self.record_action(start.actor, start.description, records)?)
@@ -121,6 +123,18 @@ impl LedgerState {
         (self.header.last_restore, self.header.seal) = (Some(self.header.epoch), None);
         self.header.accepted.wall_time_ms = self.header.clock.wall_time_ms;
         Ok(())
+    }
+
+    /// A speculative state has no audit log.
+    fn record_restore_point(&mut self, records: &Records<'_>) {
+        if !records.is_speculative() {
+            Arc::make_mut(&mut self.recovery.restore_points).push(RestorePoint {
+                epoch: self.header.epoch.to_string(),
+                time_ms: self.header.clock.wall_time_ms,
+                cursor: records.get_archive_len(),
+                head: self.audit_head.wait_for_head(),
+            });
+        }
     }
 
     fn enter_generation(&mut self, restore: Restore) {

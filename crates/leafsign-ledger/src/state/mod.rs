@@ -204,6 +204,8 @@ pub struct RecoveryState {
     pub absent_sectors: Arc<BTreeMap<CeilingId, RecordedSectors>>,
     /// The latest entry that changed the sectors of a key from before cluster version 5.
     pub sectors_index: u64,
+    /// Where each restore of this history has cut the audit log, from cluster version 5 on.
+    pub restore_points: Arc<Vec<leafsign_protocol::audit::RestorePoint>>,
     #[serde(skip)]
     pub version_4: Version4Recovery,
 }

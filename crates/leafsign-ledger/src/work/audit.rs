@@ -5,7 +5,9 @@ use std::collections::btree_map::Entry;
 use std::ops::{ControlFlow, Range};
 
 use leafsign_protocol::admin::AdminReply;
-use leafsign_protocol::audit::{AuditGap, AuditPage, AuditQuery, AuditRecord, CredentialId};
+use leafsign_protocol::audit::{
+    AuditGap, AuditHistory, AuditPage, AuditQuery, AuditRecord, CredentialId,
+};
 use leafsign_protocol::limits::{DEFAULT_AUDIT_PAGE_ITEM_COUNT, MAX_AUDIT_PAGE_ITEM_COUNT};
 use leafsign_protocol::{Refusal, TeamId, TokenHash, decode};
 
@@ -45,7 +47,9 @@ impl Snapshot {
             return Err(StorageError::Corrupt { file: "the archive".into(), detail });
         }
         let head = (team_id == ADMIN_TEAM_ID).then(|| self.state.audit_head.wait_for_head());
-        let mut page = AuditPage { records: Vec::new(), next_cursor: None, head, gap: None };
+        let history = head.and_then(|_| self.describe_history());
+        let mut page =
+            AuditPage { records: Vec::new(), next_cursor: None, head, gap: None, history };
         let Some(filter) = filter else { return Ok(Ok(AdminReply::Audit(page))) };
         let limit = query
             .limit
@@ -75,6 +79,15 @@ impl Snapshot {
             page.gap = page.gap.or(next_gap);
         }
         Ok(Ok(AdminReply::Audit(page)))
+    }
+
+    fn describe_history(&self) -> Option<AuditHistory> {
+        let header = &self.state.header;
+        Some(AuditHistory {
+            origin: header.origin.filter(|_| header.has_version_5())?.to_string(),
+            end_cursor: self.archive_len,
+            restores: self.state.recovery.restore_points.to_vec(),
+        })
     }
 
     /// Returns the first matches in `range`, and the start of the range that is left. A binding whose context
@@ -150,7 +163,8 @@ impl Snapshot {
             return Err(Refusal::InvalidRequest(cause));
         }
         let own_team_id = Some(caller_id).filter(|team_id| *team_id != ADMIN_TEAM_ID);
-        let team_id = query.team.as_deref().map(|name| state.teams.find_team(name)).transpose();
+        let team_id =
+            query.team.as_deref().map(|name| state.teams.find_with_deleted(name)).transpose();
         let key_index = query.key.as_deref().map(|name| state.find_key(name)).transpose();
         let filter = match (team_id, key_index) {
             (Ok(team_id), Ok(key_index))

@@ -4,7 +4,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use leafsign_ledger::disk::read_checkpoint;
+use leafsign_ledger::disk::{read_checkpoint, write_checkpoint};
 use leafsign_ledger::state::{CLUSTER_VERSION, LedgerState};
 use leafsign_ledger::storage::OsFileSystem;
 use leafsign_testkit::cluster::{Node, PortBlock, Process, wait_until};
@@ -202,4 +202,35 @@ fn stores_that_another_secret_has_written_are_not_called_lost() {
     let status = recorded.wait_for_status("", "another key-encryption key");
     assert!(!status.contains("--stores-lost") && !status.contains("bootstrap"), "{status}");
     recorded.assert_failure("leafsign cluster bootstrap --timeout 3", "key-encryption key");
+}
+
+#[test]
+fn replica_replaces_damaged_data_without_asking_the_kms_again() {
+    let builder = create_builder().ledger_toml("timing.checkpoint_interval_ms = 500");
+    let mut recorded = RecordedCluster::start_with(builder);
+    let node = recorded.fixture.cluster.get_ledger(0);
+    node.wait_for_checkpoint();
+    node.kill();
+    // This command works only once.
+    let config = std::fs::read_to_string(&node.config_path).unwrap().replace(
+        r#"key_encryption_key_file = "key-encryption.key""#,
+        r#"key_encryption_key_command = ["sh", "-c", "cat *.key.once && rm *.key.once"]"#,
+    );
+    std::fs::write(&node.config_path, config).unwrap();
+    recorded.run_shell("mv ledger-0/key-encryption.key ledger-0/key-encryption.key.once");
+    // Only the next comparison of the replicas' digests reveals this damage.
+    let disk = OsFileSystem::open(&node.data_dir).unwrap();
+    let mut checkpoint = read_checkpoint(&disk).unwrap().unwrap();
+    let mut state = LedgerState::decode(&checkpoint.state, CLUSTER_VERSION).unwrap();
+    state.header.covered_until_ms += 1;
+    checkpoint.state = state.encode();
+    write_checkpoint(&disk, Some(&checkpoint)).unwrap();
+    drop(disk);
+
+    node.start();
+    wait_until("the replica restarts itself", || {
+        node.read_log().contains("restarting to replace the damaged data").then_some(())
+    });
+    recorded.fixture.cluster.wait_until_ready();
+    recorded.assert_nothing_lost();
 }

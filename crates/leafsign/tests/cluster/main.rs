@@ -10,6 +10,7 @@ mod api_limits;
 mod approvals;
 mod archive;
 mod attribution;
+mod audit_stream;
 mod backups;
 mod backups_uploads;
 mod bench;

@@ -1,0 +1,212 @@
+//! `leafsign audit tail`: prints the records after a saved cursor.
+//!
+//! The cursor is saved after the records before it are written, so a crash can repeat records, and never
+//! skips one.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::Context;
+use leafsign_client::{Client, Error};
+use leafsign_protocol::ErrorCode;
+use leafsign_protocol::audit::AuditPage;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use tokio::task::spawn_blocking;
+
+use super::cursor::{AuditCursor, CursorFile, LogEnd, RestoreOptions};
+use crate::GlobalOptions;
+use crate::audit_log::format_page_lines;
+use crate::audit_search::PagePipeline;
+use crate::connection::{find_error_code, load_client_config, run_on_runtime};
+use crate::login::ClientSource;
+use crate::output::{StandardOutput, reserve_standard_output};
+use crate::platform::clone_standard_output;
+
+/// Each poll is an entry of the ledger's log.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A write of up to this length to a pipe is atomic, so a killed process leaves only whole lines.
+const MAX_WRITE_LEN: usize = 4096;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Keeps the position between runs; without this file, the first record is the log's first
+    #[arg(long, value_name = "FILE")]
+    cursor_file: PathBuf,
+    /// Wait for new records, also through outages, until a signal ends the command
+    #[arg(long, short)]
+    follow: bool,
+    /// If the cursor file does not exist yet, start after the log's last record
+    #[arg(long)]
+    from_end: bool,
+    #[command(flatten)]
+    restore: RestoreOptions,
+}
+
+struct Tail {
+    args: Args,
+    file: Arc<CursorFile>,
+    /// As in the file.
+    cursor: Option<AuditCursor>,
+    /// Whether the next request must check the cursor against the ledger's history first.
+    needs_check: bool,
+    is_stopping: Arc<AtomicBool>,
+}
+
+pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
+    reserve_standard_output(Path::new("-"));
+    let source = ClientSource::new(load_client_config(options)?)?;
+    let (file, cursor) = CursorFile::open(&args.cursor_file)?;
+    let is_stopping = Arc::<AtomicBool>::default();
+    for signal in [SIGINT, SIGTERM] {
+        // A second signal also ends a write that blocks.
+        signal_hook::flag::register_conditional_default(signal, is_stopping.clone())?;
+        signal_hook::flag::register(signal, is_stopping.clone())?;
+    }
+    let mut tail = Tail { args, file: file.into(), cursor, needs_check: true, is_stopping };
+    run_on_runtime(async {
+        let mut is_waiting = false;
+        loop {
+            let result = match tail.run_until_signal(source.get_client()).await {
+                Some(Ok(client)) => tail.print_to_end(&client).await,
+                Some(Err(error)) => Err(error),
+                None => Err(Interrupted.into()),
+            };
+            match result {
+                Err(error) if tail.args.follow && error.is::<Interrupted>() => {}
+                Err(error) if tail.args.follow && is_temporary(&error) => {
+                    if !std::mem::replace(&mut is_waiting, true) {
+                        eprintln!("waiting for the cluster: {error:#}");
+                    }
+                }
+                Err(error) => return Err(error),
+                Ok(()) if std::mem::take(&mut is_waiting) => eprintln!("the cluster answers again"),
+                Ok(()) => {}
+            }
+            let delay = tokio::time::sleep(POLL_INTERVAL);
+            if !tail.args.follow || tail.run_until_signal(delay).await.is_none() {
+                return Ok(ExitCode::SUCCESS);
+            }
+        }
+    })
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("a signal came before the end of the log; the cursor file is up to date")]
+struct Interrupted;
+
+impl Tail {
+    /// Without `--follow`, the end is that at the first page, even if the log grows faster than it is read.
+    async fn print_to_end(&mut self, client: &Client) -> anyhow::Result<()> {
+        loop {
+            let is_checked = std::mem::replace(&mut self.needs_check, true);
+            if is_checked {
+                self.check_cursor(client).await?;
+            }
+            match self.print_pages(client).await {
+                Ok(true) => {
+                    self.needs_check = false;
+                    return Ok(());
+                }
+                Ok(false) => {}
+                // After a restore, the cursor can be past the end of the log.
+                Err(error)
+                    if !is_checked
+                        && find_error_code(&error) == Some(ErrorCode::InvalidRequest) => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    async fn check_cursor(&mut self, client: &Client) -> anyhow::Result<()> {
+        let end = self.run_until_signal(LogEnd::fetch(client)).await.ok_or(Interrupted)??;
+        let mut cursor = self.cursor.clone().unwrap_or_else(|| match self.args.from_end {
+            true => AuditCursor::from_log_end(&end),
+            false => AuditCursor::from_log_start(&end),
+        });
+        cursor.enter_history(&end, self.args.restore.accept_restore)?;
+        self.write_and_save(Vec::new(), cursor).await
+    }
+
+    /// Returns false, before it prints such a page, if a page is of another history.
+    async fn print_pages(&mut self, client: &Client) -> anyhow::Result<bool> {
+        let mut cursor = self.cursor.clone().expect("the cursor was checked");
+        let format_page = |page: AuditPage| (format_page_lines(&page), page);
+        let mut pages = PagePipeline::start(client, cursor.create_query(), format_page);
+        let mut last_offset = self.args.follow.then_some(u64::MAX);
+        while last_offset.is_none_or(|offset| cursor.get_offset() < offset)
+            && let Some((lines, page)) =
+                self.run_until_signal(pages.receive_page()).await.ok_or(Interrupted)??
+        {
+            let end = LogEnd::from_page(&page)?;
+            if !cursor.is_in_history(&end.history) {
+                return Ok(false);
+            }
+            last_offset.get_or_insert(end.history.end_cursor);
+            cursor.pass_page(&page, &end)?;
+            if let Some(gap) = page.gap {
+                eprintln!(
+                    "warning: records are missing: an operator has accepted the loss of {gap}"
+                );
+            }
+            self.write_and_save(lines, cursor.clone()).await?;
+        }
+        Ok(true)
+    }
+
+    /// Runs on another thread, so that this one goes on fetching.
+    async fn write_and_save(&mut self, lines: Vec<u8>, cursor: AuditCursor) -> anyhow::Result<()> {
+        if self.cursor.as_ref() != Some(&cursor) {
+            let file = self.file.clone();
+            let write = move || {
+                write_lines(&lines).context("cannot write to standard output")?;
+                file.save_cursor(&cursor).map(|()| cursor)
+            };
+            self.cursor = Some(spawn_blocking(write).await??);
+        }
+        Ok(())
+    }
+
+    async fn run_until_signal<T>(&self, future: impl Future<Output = T>) -> Option<T> {
+        let wait_for_signal = async {
+            while !self.is_stopping.load(Ordering::Relaxed) {
+                tokio::time::sleep(SIGNAL_POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_signal => None,
+            output = future => Some(output),
+        }
+    }
+}
+
+/// Also syncs a regular file, which could otherwise lose records that the saved cursor has passed.
+fn write_lines(mut lines: &[u8]) -> std::io::Result<()> {
+    let is_newline = |byte: &u8| *byte == b'\n';
+    while !lines.is_empty() {
+        let start = &lines[..lines.len().min(MAX_WRITE_LEN)];
+        let last_index =
+            start.iter().rposition(is_newline).or_else(|| lines.iter().position(is_newline));
+        let chunk = lines.split_off(..=last_index.expect("each line ends in a newline"));
+        StandardOutput.write_all(chunk.expect("the index is within `lines`"))?;
+    }
+    StandardOutput.flush()?;
+    let output = clone_standard_output()?;
+    if output.metadata().is_ok_and(|metadata| metadata.is_file()) {
+        output.sync_data()?;
+    }
+    Ok(())
+}
+
+fn is_temporary(error: &anyhow::Error) -> bool {
+    error.chain().filter_map(|cause| cause.downcast_ref()).any(|error| match error {
+        Error::Unavailable { .. } => true,
+        Error::Refused(problem) => problem.status >= 500 || problem.code == ErrorCode::RateLimited,
+        _ => false,
+    })
+}

@@ -1,0 +1,123 @@
+//! `audit tail`, and exports that continue one another.
+
+use leafsign_testkit::cluster::{Process, wait_until};
+
+use crate::recovery_fixture::RecordedCluster;
+use crate::signing_fixture::Fixture;
+
+const TAIL: &str = "leafsign audit tail --cursor-file tail.cursor";
+
+/// Returns the lines of a full export, without its head.
+fn export_records(fixture: &Fixture) -> Vec<String> {
+    let mut lines =
+        Vec::from_iter(fixture.run_shell("leafsign audit export").lines().map(String::from));
+    lines.pop();
+    lines
+}
+
+fn read_lines(fixture: &Fixture, name: &str) -> Vec<String> {
+    let text = std::fs::read_to_string(fixture.get_path(name)).unwrap_or_default();
+    text.lines().map(String::from).collect()
+}
+
+fn start_follower(fixture: &Fixture) -> Process {
+    let process = Process::new("audit tail", fixture.get_path("tail.log"));
+    process.spawn(&mut fixture.create_shell(&format!("exec {TAIL} --follow >> tail.jsonl")));
+    process
+}
+
+fn wait_for_all_records(fixture: &Fixture) {
+    let expected = export_records(fixture);
+    wait_until("the stream has every record once", || {
+        (read_lines(fixture, "tail.jsonl") == expected).then_some(())
+    });
+}
+
+#[test]
+fn stream_has_every_record_once_across_restarts_and_failovers() {
+    let mut recorded = RecordedCluster::start();
+    let follower = start_follower(&recorded.fixture);
+    wait_for_all_records(&recorded.fixture);
+    recorded.fixture.assert_failure(TAIL, 1, "another process uses the cursor file");
+
+    let cluster = &recorded.fixture.cluster;
+    let leader = cluster.wait_for_leader();
+    cluster.get_ledger(leader).restart();
+    cluster.signers.iter().for_each(|node| node.restart());
+    cluster.wait_until_ready();
+    recorded.sign_round();
+    assert!(follower.terminate().success());
+    recorded.sign_round();
+
+    let fixture = &recorded.fixture;
+    // A reader that takes no record leaves the cursor where it is.
+    fixture.assert_failure(&format!("{TAIL} > /dev/full"), 1, "cannot write to standard output");
+    fixture.run_shell(&format!("{TAIL} >> tail.jsonl"));
+    assert_eq!(read_lines(fixture, "tail.jsonl"), export_records(fixture));
+    assert_eq!(fixture.run_shell(TAIL), "");
+
+    let from_end = "leafsign audit tail --from-end --cursor-file end.cursor";
+    assert_eq!(fixture.run_shell(from_end), "");
+    let token = fixture.run_shell("leafsign team create boot >&2; leafsign token create boot");
+    assert_eq!(fixture.run_shell(from_end).lines().count(), 2);
+    let script = format!("LEAFSIGN_TOKEN={} {TAIL}", token.trim());
+    fixture.assert_failure(&script, 1, "needs a token of the team admin");
+    fixture.assert_failure(&format!("echo 17 > tail.cursor; {TAIL}"), 1, "it is no cursor");
+}
+
+#[test]
+fn stream_and_exports_stop_at_a_restore_that_lost_their_records() {
+    let mut recorded = RecordedCluster::start();
+    let export =
+        |name: &str| format!("leafsign audit export --cursor-file export.cursor -o {name}");
+    recorded
+        .fixture
+        .run_shell(&format!("{}; {TAIL} >> tail.jsonl; cp tail.cursor early.cursor", export("0")));
+    recorded.sign_round();
+    let fixture = &recorded.fixture;
+    fixture.assert_failure(&export("0"), 1, "give it a new name");
+    fixture.run_shell(&export("1"));
+    let kept = export_records(fixture);
+    assert_eq!(fixture.run_json("audit verify 0 1")["record_count"], kept.len());
+    fixture.assert_failure("leafsign audit verify 1", 1, "--start-hash");
+    let start_hash = fixture.run_json("audit verify 0")["hash"].clone();
+    assert_eq!(
+        fixture.run_json(&format!("audit verify 1 --start-hash {start_hash}"))["binding_count"],
+        50
+    );
+
+    recorded.run_shell("leafsign cluster backup --output-directory backup");
+    recorded.sign_round();
+    let fixture = &recorded.fixture;
+    let follower = start_follower(fixture);
+    wait_for_all_records(fixture);
+    fixture.run_shell(&export("2"));
+    for node in &fixture.cluster.ledgers {
+        node.kill();
+        node.wipe_data();
+    }
+    recorded.run_shell(
+        "env -u LEAFSIGN_OPERATOR_CONFIG leafsign cluster restore --backup backup --data-dir data/ledger-0",
+    );
+    fixture.cluster.ledgers.iter().for_each(|node| node.start());
+    recorded.run_shell("leafsign recover --restored --stores-intact --yes");
+
+    // A round has 50 signatures and 2 admin actions.
+    assert_eq!(follower.wait_for_exit().code(), Some(1));
+    let expected = format!("keeps the first {} records", kept.len());
+    let log = follower.read_log();
+    assert!(log.contains(&expected) && log.contains("has lost the 52 that were read"), "{log}");
+    assert_eq!(read_lines(fixture, "tail.jsonl").len(), kept.len() + 52);
+    recorded.assert_restored(2);
+
+    let fixture = &recorded.fixture;
+    let records = export_records(fixture);
+    fixture.assert_failure(&export("3"), 1, &expected);
+    fixture.run_shell(&format!("{} --accept-restore", export("3")));
+    assert_eq!(fixture.run_json("audit verify 0 1 3")["record_count"], records.len());
+    let output = fixture.run_shell(&format!("{TAIL} --accept-restore"));
+    assert_eq!(Vec::from_iter(output.lines()), records[kept.len()..]);
+    // This reader has no record that the restore lost.
+    let output = fixture.run_shell("leafsign audit tail --cursor-file early.cursor");
+    assert_eq!(Vec::from_iter(output.lines()), records[kept.len() - 52..]);
+}
