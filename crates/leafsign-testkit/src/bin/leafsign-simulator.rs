@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::Parser;
 use leafsign_testkit::simulator::{
-    DEFAULT_SEED_TIMEOUT, SeedRunner, SimulationSummary, run_layout_seed, run_member_seed,
-    run_partial_seed, run_seed, start_log,
+    DEFAULT_SEED_TIMEOUT, SeedRunner, SimulationSummary, run_approval_seed, run_layout_seed,
+    run_member_seed, run_partial_seed, run_seed, start_log,
 };
 use tracing_subscriber::filter::Targets;
 
@@ -33,6 +33,9 @@ struct Args {
     /// Add and remove replicas during the faults.
     #[arg(long, conflicts_with = "all_layouts")]
     member_changes: bool,
+    /// Add releases on a key that requires approvals.
+    #[arg(long, conflicts_with_all = ["all_layouts", "member_changes"])]
+    approvals: bool,
     /// Let empty replicas vote before they have the history.
     #[arg(long, conflicts_with_all = ["all_layouts", "member_changes"])]
     partial_copies: bool,
@@ -55,6 +58,7 @@ fn main() -> anyhow::Result<ExitCode> {
             (true, _) => run_layout_seed,
             (_, true) => run_member_seed,
             _ if args.partial_copies => run_partial_seed,
+            _ if args.approvals => run_approval_seed,
             _ => run_seed,
         };
         runner.run_seeds(seeds, run_seed, |seed, violation| {

@@ -25,6 +25,8 @@ pub enum Request {
     Admin(AdminRequest),
     /// One of the attempts of a change.
     Attempt(AdminRequest, CallIdentity),
+    /// The same with another token than the admin's.
+    AttemptBy(TokenHash, AdminRequest, CallIdentity),
 }
 
 #[derive(Clone, Debug)]
@@ -55,7 +57,9 @@ impl fmt::Display for Request {
                 write!(formatter, "sign {message} with {}", request.key_name)
             }
             Self::Admin(request) => write!(formatter, "{request:?}"),
-            Self::Attempt(request, identity) => write!(formatter, "{request:?} as {identity}"),
+            Self::Attempt(request, identity) | Self::AttemptBy(_, request, identity) => {
+                write!(formatter, "{request:?} as {identity}")
+            }
         }
     }
 }
@@ -63,10 +67,10 @@ impl fmt::Display for Request {
 impl Call {
     pub fn to_input(&self) -> Input {
         let (connection_id, call_id) = (0, self.id);
-        let create_admin_input = |request, identity| Input::Admin {
+        let create_admin_input = |token_hash, request, identity| Input::Admin {
             connection_id,
             call_id,
-            token_hash: ADMIN_TOKEN,
+            token_hash,
             request,
             identity,
         };
@@ -74,8 +78,13 @@ impl Call {
             Request::Sign(request, _) => {
                 Input::Sign { connection_id, calls: vec![(call_id, request)] }
             }
-            Request::Admin(request) => create_admin_input(request, None),
-            Request::Attempt(request, identity) => create_admin_input(request, Some(identity)),
+            Request::Admin(request) => create_admin_input(ADMIN_TOKEN, request, None),
+            Request::Attempt(request, identity) => {
+                create_admin_input(ADMIN_TOKEN, request, Some(identity))
+            }
+            Request::AttemptBy(token_hash, request, identity) => {
+                create_admin_input(token_hash, request, Some(identity))
+            }
         }
     }
 

@@ -16,6 +16,7 @@
 //! | `checker`, `durability`, `progress`, `history` | the checks, and the history that they read |
 //! | `runner`, `report` | runs many seeds, and sums their results |
 
+mod approvals;
 mod call;
 mod checker;
 mod client;
@@ -58,6 +59,7 @@ use std::ops::Range;
 
 use fastrand::Rng;
 
+pub use self::approvals::run_approval_seed;
 pub use self::call::{ADMIN_TOKEN, Answer, Request};
 pub use self::client_state::CallResult;
 pub use self::fault_kinds::{

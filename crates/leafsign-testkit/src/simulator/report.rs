@@ -42,6 +42,8 @@ pub enum Property {
     LeafLoss,
     /// A revoked token signs nothing.
     Revocation,
+    /// A key that requires approvals signs only what enough people have approved.
+    Approval,
     /// I11: a change takes effect once before its confirmation, and never after its refusal.
     Linearizability,
     /// Replicas apply the same entries, and reach the same states.

@@ -1,5 +1,6 @@
 //! The simulator's random seeds, its mutants, its stated limits, failovers, and the bugs that it has found.
 
+mod approvals;
 mod builds;
 mod client;
 mod damage;
