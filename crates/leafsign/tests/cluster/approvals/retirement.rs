@@ -62,5 +62,7 @@ fn a_deleted_team_keeps_only_its_audit_records_and_its_name() {
     cluster.assert_failure("leafsign team create boot", 1, "deleted team");
     cluster.assert_failure("leafsign team delete admin", 1, "HTTP 400");
     assert_eq!(cluster.run_json("team list")["teams"].as_array().unwrap().len(), 1);
+    let records = cluster.run_json("audit search --team boot")["records"].clone();
+    assert_eq!(records[0]["binding"]["team"], "boot");
     cluster.run_shell("leafsign audit export --output log; leafsign audit verify log; grep 'delete team boot' log");
 }
