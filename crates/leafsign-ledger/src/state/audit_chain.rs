@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 
 use leafsign_protocol::audit::{AuditHead, AuditRecord, CredentialId};
-use leafsign_protocol::packing::{append_bytes, append_varint};
-use leafsign_protocol::{Attributes, KeyId, TeamId, decode};
+use leafsign_protocol::{KeyId, TeamId, decode};
 
 use super::LedgerState;
 use super::contexts::{CONTEXT_WINDOW_LEN, Context};
 use super::records::BlobKind;
-use crate::storage::{BindingRecord, Record};
+use crate::storage::Record;
 
 /// A pass over the archive's records, in their order.
 #[derive(Clone, Debug, Default)]
@@ -17,30 +16,6 @@ pub struct AuditScan {
     head: AuditHead,
     /// Those of the latest window, by offset.
     contexts: BTreeMap<u64, Context>,
-}
-
-/// Appends what [`AuditHead::append_record`] hashes for an attributed `binding`, without building its
-/// [`AuditRecord`].
-pub(super) fn encode_hashed_binding(
-    output: &mut Vec<u8>,
-    binding: &BindingRecord,
-    [team_name, key_name]: [&str; 2],
-    [annotations, claims]: [&Attributes; 2],
-) {
-    const BINDING_VARIANT: u8 = 0;
-    const IS_SOME: u8 = 1;
-    let attribution = binding.attribution.as_ref().expect("a new binding has an attribution");
-    output.push(BINDING_VARIANT);
-    append_varint(output, binding.wall_time_ms);
-    for text in [team_name, key_name, &binding.request_id] {
-        append_bytes(output, text.as_bytes());
-    }
-    append_varint(output, binding.leaf_index);
-    append_bytes(output, &binding.message_digest);
-    output.push(IS_SOME);
-    append_bytes(output, &attribution.credential_id.to_be_bytes());
-    output.extend_from_slice(annotations.as_encoded());
-    output.extend_from_slice(claims.as_encoded());
 }
 
 impl LedgerState {

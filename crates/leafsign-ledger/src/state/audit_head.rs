@@ -3,14 +3,18 @@
 //! A binding with a login's claims is ten blocks of SHA-256, and each hash needs the previous one. That
 //! takes as long as all the applier's other work. Only checkpoints and queries read the head.
 
+mod bindings;
+
 use std::sync::{Arc, OnceLock, mpsc};
 
 use leafsign_protocol::audit::AuditHead;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
 
-/// Fewer bytes of records take less time to hash than another thread takes to wake.
-const MIN_TASK_LEN: usize = 16 << 10;
+pub(super) use self::bindings::{BatchBindings, BindingSubject, BoundBatch};
+
+/// Fewer records take less time to hash than another thread takes to wake.
+const MIN_TASK_RECORD_COUNT: usize = 32;
 /// The applier waits while this many entries do.
 const MAX_QUEUED_TASK_COUNT: usize = 32;
 
@@ -19,7 +23,7 @@ const MAX_QUEUED_TASK_COUNT: usize = 32;
 pub struct PendingAuditHead {
     /// The head before `records`.
     head: Arc<OnceLock<AuditHead>>,
-    records: EncodedRecords,
+    records: UnhashedRecords,
     hasher: Option<AuditHasher>,
 }
 
@@ -28,16 +32,19 @@ pub struct PendingAuditHead {
 pub struct AuditHasher(mpsc::SyncSender<HashTask>);
 
 #[derive(Clone, Debug, Default)]
-struct EncodedRecords {
-    bytes: Vec<u8>,
-    /// The end of each record in `bytes`.
-    ends: Vec<usize>,
+struct UnhashedRecords(Vec<RecordGroup>);
+
+#[derive(Clone, Debug)]
+enum RecordGroup {
+    /// One record.
+    Encoded(Vec<u8>),
+    Bindings(BoundBatch),
 }
 
 /// `previous` is set, or is the result of an earlier task.
 struct HashTask {
     previous: Arc<OnceLock<AuditHead>>,
-    records: EncodedRecords,
+    records: UnhashedRecords,
     result: Arc<OnceLock<AuditHead>>,
 }
 
@@ -53,18 +60,24 @@ impl PendingAuditHead {
 
     /// Appends the record whose encoding `write_record` appends to its argument.
     pub(super) fn append_record(&mut self, write_record: impl FnOnce(&mut Vec<u8>)) {
-        write_record(&mut self.records.bytes);
-        self.records.ends.push(self.records.bytes.len());
+        let mut encoding = Vec::new();
+        write_record(&mut encoding);
+        self.records.0.push(RecordGroup::Encoded(encoding));
+    }
+
+    pub(super) fn append_bindings(&mut self, batch: BoundBatch) {
+        if !batch.bindings.indexes.is_empty() {
+            self.records.0.push(RecordGroup::Bindings(batch));
+        }
     }
 
     /// Hashes the appended records, or passes them to the thread. Call it after each entry.
     pub(super) fn start_hashing(&mut self) {
-        let EncodedRecords { bytes, ends } = &self.records;
-        if ends.is_empty() {
-            self.records = EncodedRecords::default();
+        let record_count = self.records.count_records();
+        if record_count == 0 {
             return;
         }
-        let is_short = bytes.len() < MIN_TASK_LEN && self.head.get().is_some();
+        let is_short = record_count < MIN_TASK_RECORD_COUNT && self.head.get().is_some();
         match self.hasher.as_ref().filter(|_| !is_short) {
             Some(AuditHasher(sender)) => {
                 let previous = std::mem::take(&mut self.head);
@@ -74,15 +87,9 @@ impl PendingAuditHead {
             }
             None => {
                 self.head = Arc::new(self.wait_for_head().into());
-                self.records = EncodedRecords::default();
+                self.records = UnhashedRecords::default();
             }
         }
-    }
-
-    /// Makes room for `record_count` typical bindings.
-    pub(super) fn reserve_records(&mut self, record_count: usize) {
-        self.records.bytes.reserve(640 * record_count);
-        self.records.ends.reserve(record_count);
     }
 }
 
@@ -100,21 +107,33 @@ impl AuditHasher {
     }
 }
 
-impl EncodedRecords {
+impl UnhashedRecords {
+    fn count_records(&self) -> usize {
+        let counts = self.0.iter().map(|group| match group {
+            RecordGroup::Encoded(_) => 1,
+            RecordGroup::Bindings(batch) => batch.bindings.indexes.len(),
+        });
+        counts.sum()
+    }
+
     /// Does what [`AuditHead::append_record`] does for each record.
     fn extend_chain(&self, AuditHead { record_count, mut hash }: AuditHead) -> AuditHead {
-        let mut start = 0;
-        for &end in &self.ends {
-            let record = &self.bytes[std::mem::replace(&mut start, end)..end];
+        let mut hash_record = |record: &[u8]| {
             hash = Sha256::new_with_prefix(hash).chain_update(record).finalize().into();
+        };
+        for group in &self.0 {
+            match group {
+                RecordGroup::Encoded(record) => hash_record(record),
+                RecordGroup::Bindings(batch) => batch.visit_encodings(&mut hash_record),
+            }
         }
-        AuditHead { record_count: record_count + self.ends.len() as u64, hash }
+        AuditHead { record_count: record_count + self.count_records() as u64, hash }
     }
 }
 
 impl From<AuditHead> for PendingAuditHead {
     fn from(head: AuditHead) -> Self {
-        Self { head: Arc::new(head.into()), records: EncodedRecords::default(), hasher: None }
+        Self { head: Arc::new(head.into()), records: UnhashedRecords::default(), hasher: None }
     }
 }
 
@@ -150,10 +169,11 @@ mod tests {
             pending.set_hasher(hasher);
             let mut clones = Vec::new();
             for index in 0..10 * MAX_QUEUED_TASK_COUNT {
-                let action = "a".repeat(index % 3 * MIN_TASK_LEN);
-                let record = AuditRecord::Admin { time_ms: 1, actor: "ledger".into(), action };
-                expected.append_record(&record);
-                pending.append_record(|output| output.extend_from_slice(&encode(&record)));
+                for action in (0..index % 3 * MIN_TASK_RECORD_COUNT).map(|it| it.to_string()) {
+                    let record = AuditRecord::Admin { time_ms: 1, actor: "ledger".into(), action };
+                    expected.append_record(&record);
+                    pending.append_record(|output| output.extend_from_slice(&encode(&record)));
+                }
                 if index % 4 != 0 {
                     pending.start_hashing();
                 }

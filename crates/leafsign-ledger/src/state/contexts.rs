@@ -47,8 +47,10 @@ pub struct OpenContexts {
 }
 
 /// Jobs with equal IDs share a context, which at worst costs bytes.
-#[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
-struct JobId {
+#[derive(
+    Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, Deserialize,
+)]
+pub struct JobId {
     credential_id: u64,
     team_id: TeamId,
     /// The first 8 bytes of [`JOB_ANNOTATION`].
@@ -56,7 +58,7 @@ struct JobId {
 }
 
 impl JobId {
-    fn from_item(item: &SignItem) -> Self {
+    pub fn from_item(item: &SignItem) -> Self {
         let commit = item.annotations.get_bytes(JOB_ANNOTATION).unwrap_or_default();
         let commit_prefix = commit.iter().take(8).fold(0, |sum, byte| sum << 8 | u64::from(*byte));
         Self { credential_id: item.credential_id, team_id: item.team_id, commit_prefix }
@@ -91,15 +93,18 @@ pub fn encode_inline_data(annotations: &Attributes, claims: &Attributes) -> Byte
 }
 
 impl OpenContexts {
-    /// Returns the context of `item` and its offset, if a binding at `archive_len` can refer to one.
-    pub fn find_context(
-        &self,
-        item: &SignItem,
-        archive_len: u64,
-        wall_time_ms: u64,
-    ) -> Option<&(u64, Context)> {
-        let is_open = compute_scope(archive_len, wall_time_ms) == self.scope;
-        self.contexts.get(&JobId::from_item(item)).filter(|_| is_open)
+    /// Returns whether a binding at `archive_len` can refer to any of these contexts.
+    pub(super) fn is_open(&self, archive_len: u64, wall_time_ms: u64) -> bool {
+        compute_scope(archive_len, wall_time_ms) == self.scope
+    }
+
+    /// Returns the offset and the context of a job. Check [`Self::is_open`] first.
+    pub(super) fn find_context(&self, job_id: &JobId) -> Option<&(u64, Context)> {
+        self.contexts.get(job_id)
+    }
+
+    pub(super) fn get_context_count(&self) -> usize {
+        self.contexts.size()
     }
 
     /// Appends a context for `item`, whose binding must be the next record. Returns its offset.
@@ -140,8 +145,8 @@ fn compute_scope(offset: u64, wall_time_ms: u64) -> (u64, u64) {
 
 /// Returns the data of an attribution with `annotations`, whose context at `offset` has `base`.
 pub fn encode_reference(offset: u64, base: &Attributes, annotations: &Attributes) -> Bytes {
-    let mut data = Vec::with_capacity(32);
+    let mut data = Vec::with_capacity(64);
     append_varint(&mut data, offset + OFFSET_BIAS);
     annotations.pack_delta(base, &mut data);
-    data.into()
+    Bytes::copy_from_slice(&data)
 }

@@ -1,12 +1,12 @@
 //! Checks and records the verdicts of a batch of requests.
 
+use leafsign_protocol::Refusal;
 use leafsign_protocol::signer::BoundLeaf;
-use leafsign_protocol::{FencingToken, Refusal};
 
 use super::LedgerState;
-use super::audit_chain::encode_hashed_binding;
+use super::audit_head::{BatchBindings, BindingSubject, BoundBatch};
 use super::check::{ApplyError, CheckFailure, ensure};
-use super::contexts::{encode_inline_data, encode_reference};
+use super::contexts::{JobId, encode_inline_data, encode_reference};
 use super::decision::{KeyIndex, SignBatch, SignItem, Verdict};
 use super::effects::{Effects, Reply, SignedItem};
 use super::lookups::Lookup;
@@ -56,18 +56,17 @@ impl LedgerState {
         let mut signed_items = Vec::with_capacity(if needs_reply { items.len() } else { 0 });
         let mut used_keys = Vec::new();
         let is_current = self.sessions.is_current(fencing_token);
-        if !records.is_speculative() {
-            self.audit_head.reserve_records(items.len());
-        }
-        for item in items {
+        let session = is_current.then_some(fencing_token.counter);
+        let mut bindings = BatchBindings::default();
+        for (index, item) in items.iter().enumerate() {
             // A replay changes nothing, so only the replica that replies reads its binding.
             if !needs_reply && is_current && matches!(item.verdict, Verdict::Replay) {
                 continue;
             }
-            let result = match self.apply_verdict(fencing_token, &item, records) {
+            let result = match self.apply_verdict(session, (index, item), &mut bindings, records) {
                 Ok(result) => result,
                 Err(ApplyError::Storage(error)) => return Err(error),
-                Err(ApplyError::Check(failure)) => Err(self.refuse_item(&item, failure)),
+                Err(ApplyError::Check(failure)) => Err(self.refuse_item(item, failure)),
             };
             if needs_reply {
                 let key = result.is_ok().then(|| self.get_key(item.key_index));
@@ -76,12 +75,14 @@ impl LedgerState {
                 signed_items.push(SignedItem {
                     credential_id: item.credential_id,
                     key_name: key.map(|key| key.identity.name.clone()).unwrap_or_default(),
-                    request_id: item.request_id,
+                    request_id: item.request_id.clone(),
                     message_digest: item.message_digest,
                     result,
                 });
             }
         }
+        let (wall_time_ms, items) = (self.header.clock.wall_time_ms, items.into_vec());
+        self.audit_head.append_bindings(BoundBatch { wall_time_ms, items, bindings });
         used_keys.sort_unstable();
         used_keys.dedup();
         let list_hints = |key_index: KeyIndex| {
@@ -98,13 +99,15 @@ impl LedgerState {
         Ok(())
     }
 
+    /// `session` is `None` if the batch's fencing token is stale.
     fn apply_verdict(
         &mut self,
-        fencing_token: FencingToken,
-        item: &SignItem,
+        session: Option<u64>,
+        (index, item): (usize, &SignItem),
+        bindings: &mut BatchBindings,
         records: &mut Records<'_>,
     ) -> Result<Result<BoundLeaf, Refusal>, ApplyError> {
-        ensure(self.sessions.is_current(fencing_token), CheckFailure::StaleFencingToken)?;
+        let session = session.ok_or(CheckFailure::StaleFencingToken)?;
         let (leaf, is_replayed) = match item.verdict {
             Verdict::Refuse(ref refusal) => {
                 self.record_refusal_index();
@@ -129,7 +132,12 @@ impl LedgerState {
                 Err(error) => return Err(error.into()),
             },
             Verdict::Bind(leaf) | Verdict::Rebind(leaf) | Verdict::Replace { leaf, .. } => {
-                self.bind_leaf(fencing_token.counter, leaf, item, records)?;
+                if records.is_speculative() {
+                    self.spend_leaf(session, item)?;
+                } else {
+                    let subject_index = self.bind_leaf(session, leaf, item, bindings, records)?;
+                    bindings.indexes.push((index, subject_index));
+                }
                 (leaf, false)
             }
         };
@@ -137,46 +145,43 @@ impl LedgerState {
         Ok(Ok(BoundLeaf { team_id: item.team_id, tree_id, leaf_index, is_replayed }))
     }
 
+    /// Returns the index of the binding's subject in `bindings`.
     fn bind_leaf(
         &mut self,
         session: u64,
         leaf: u64,
         item: &SignItem,
+        bindings: &mut BatchBindings,
         records: &mut Records<'_>,
-    ) -> Result<(), ApplyError> {
-        if records.is_speculative() {
-            return Ok(self.spend_leaf(session, item)?);
-        }
-        let replaced_leaf = self.check_binding(item, records)?;
-        let is_compact = self.header.has_version_5();
-        let wall_time_ms = self.header.clock.wall_time_ms;
-        let context = self.contexts.find_context(item, records.get_archive_len(), wall_time_ms);
-        let claims = match context {
-            Some((_, context)) => context.claims.clone(),
-            None => {
-                let login = self.tokens.find_login(item.team_id, item.credential_id);
-                login.map(|login| login.claims.clone()).unwrap_or_default()
-            }
+    ) -> Result<usize, ApplyError> {
+        let replaced_leaf = match self.is_known_new(item, records) {
+            true => None,
+            false => self.check_binding(item, records)?,
         };
-        let annotations = &item.annotations;
-        let mut data = match context {
-            Some((offset, context)) => encode_reference(*offset, &context.annotations, annotations),
-            None => encode_inline_data(annotations, &claims),
+        let is_compact = self.header.has_version_5();
+        let (wall_time_ms, annotations) = (self.header.clock.wall_time_ms, &item.annotations);
+        let subject_index = self.resolve_subject(item, bindings, records.get_archive_len());
+        let subject = &mut bindings.subjects[subject_index];
+        let mut data = match &subject.context {
+            Some((offset, base)) => encode_reference(*offset, base, annotations),
+            None => encode_inline_data(annotations, &subject.claims),
         };
         ensure(data.len() <= MAX_ATTRIBUTION_LEN, CheckFailure::AttributionTooLong)?;
-        let needs_context = is_compact && context.is_none() && !data.is_empty();
         self.spend_leaf(session, item)?;
         if let Some(leaf) = replaced_leaf {
             self.get_key_mut(item.key_index)?.count_replaced_binding(leaf);
         }
-        if needs_context {
-            let offset = self.contexts.append_context(item, &claims, wall_time_ms, records)?;
+        if is_compact && subject.context.is_none() && !data.is_empty() {
+            let offset =
+                self.contexts.append_context(item, &subject.claims, wall_time_ms, records)?;
             data = encode_reference(offset, annotations, annotations);
+            if self.contexts.get_context_count() == 1 {
+                bindings.open_subjects.clear();
+            }
         }
-        let identity = &self.keys[item.key_index.0 as usize].identity;
         let binding = BindingRecord {
             team_id: item.team_id.0,
-            key_id: identity.id.0,
+            key_id: self.get_key(item.key_index).identity.id.0,
             leaf_index: leaf,
             wall_time_ms,
             message_digest: item.message_digest.0,
@@ -184,11 +189,39 @@ impl LedgerState {
             attribution: Some(Attribution { credential_id: item.credential_id, data }),
         };
         records.append_binding(&binding, is_compact)?;
-        let names = [self.teams.get(item.team_id).name.as_str(), identity.name.as_str()];
-        self.audit_head.append_record(|output| {
-            encode_hashed_binding(output, &binding, names, [annotations, &claims])
+        Ok(subject_index)
+    }
+
+    /// Returns the index in `bindings` of the subject for a binding of `item` at `archive_len`.
+    fn resolve_subject(
+        &self,
+        item: &SignItem,
+        bindings: &mut BatchBindings,
+        archive_len: u64,
+    ) -> usize {
+        let (job_id, key_index) = (JobId::from_item(item), item.key_index);
+        let is_open = self.contexts.is_open(archive_len, self.header.clock.wall_time_ms);
+        if is_open && let Some(index) = bindings.open_subjects.get(&(job_id, key_index)) {
+            return *index;
+        }
+        let context = self.contexts.find_context(&job_id).filter(|_| is_open);
+        let claims = match context {
+            Some((_, context)) => {
+                bindings.open_subjects.insert((job_id, key_index), bindings.subjects.len());
+                Some(&context.claims)
+            }
+            None => self.tokens.find_login(item.team_id, item.credential_id).map(|it| &it.claims),
+        };
+        // `spend_leaf` refuses an unknown team or key.
+        let team = self.teams.contains(item.team_id).then(|| self.teams.get(item.team_id));
+        let key = self.keys.get(key_index.0 as usize);
+        bindings.subjects.push(BindingSubject {
+            team_name: team.map(|team| team.name.clone()).unwrap_or_default(),
+            key_name: key.map(|key| key.identity.name.clone()).unwrap_or_default(),
+            claims: claims.cloned().unwrap_or_default(),
+            context: context.map(|(offset, context)| (*offset, context.annotations.clone())),
         });
-        Ok(())
+        bindings.subjects.len() - 1
     }
 
     /// A faulty replica may have answered with the refused leaf, so it never signs anything else

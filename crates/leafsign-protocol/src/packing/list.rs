@@ -42,6 +42,10 @@ impl<T> PackedList<T> {
     pub fn new(items: Vec<T>, is_packed: bool) -> Self {
         Self { items, is_packed }
     }
+
+    pub fn into_vec(self) -> Vec<T> {
+        self.items
+    }
 }
 
 impl<T: Packable> PackedList<T> {
