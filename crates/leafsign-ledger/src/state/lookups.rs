@@ -145,6 +145,17 @@ impl LedgerState {
         }
     }
 
+    /// Returns true only if [`Self::check_binding`] would accept `item` without a replaced leaf. It is
+    /// that check for a prepared batch of new requests, and takes no lock.
+    pub(super) fn is_known_new(&self, item: &SignItem, records: &mut Records<'_>) -> bool {
+        let (Records::Archive(archive), Verdict::Bind(_), false, Some(key)) =
+            (records, &item.verdict, item.is_id_quoted, self.keys.get(item.key_index.0 as usize))
+        else {
+            return false;
+        };
+        archive.is_known_unbound((item.team_id.0, key.identity.id.0, &item.request_id))
+    }
+
     /// Checks that `item`'s request ID may get a leaf (D1), and returns the leaf that this replaces.
     pub(super) fn check_binding(
         &self,

@@ -7,6 +7,7 @@ use super::read_ahead::ListedRecord;
 use super::terms::{Request, mix_bits};
 use super::view::Probe;
 use super::{BINDING_READ_LEN, RequestIndex, compute_binding_hash, get_request, parse_binding};
+use crate::archive::Archive;
 use crate::archive::record::BindingRecord;
 use crate::archive::segments::PLACEHOLDER_DETAIL;
 use crate::archive::writer::Writer;
@@ -18,6 +19,17 @@ pub struct LastLookup {
     team_id: u32,
     request_id: String,
     term: Option<u64>,
+}
+
+impl Archive {
+    /// Returns true only if `request` has no binding, flushed or not, and no placeholder can hide one.
+    /// It returns false unless [`Self::prepare_lookups`] has returned true since the last flushed append.
+    pub fn is_known_unbound(&mut self, request: Request) -> bool {
+        let index = self.index.get_mut();
+        let term = index.compute_term(request);
+        index.results.unbound_batch_start == Some(index.catalog.segments.get_flushed_len())
+            && index.is_cached_absent(term, request.1)
+    }
 }
 
 impl RequestIndex {
@@ -51,6 +63,13 @@ impl RequestIndex {
         *last.term.get_or_insert_with(|| self.hasher.compute_request_term(team_id, request_id))
     }
 
+    /// Returns whether an earlier probe and the open memtable together exclude a listed binding.
+    #[inline]
+    fn is_cached_absent(&self, term: u64, key_id: u64) -> bool {
+        self.results.get_absent_end((term, key_id)) >= self.open_memtable.range.start
+            && self.open_memtable.find_offsets(mix_bits(term, key_id)).next().is_none()
+    }
+
     fn find_indexed_binding(
         &mut self,
         writer: &Writer,
@@ -77,13 +96,11 @@ impl RequestIndex {
         is_visible: impl Fn(&u64) -> bool,
     ) -> Result<Option<(u64, BindingRecord)>> {
         let term = self.compute_term(request);
-        let (hash, absent_end) =
-            (mix_bits(term, key_id), self.results.get_absent_end((term, key_id)));
-        if absent_end >= self.open_memtable.range.start
-            && self.open_memtable.find_offsets(hash).next().is_none()
-        {
+        if self.is_cached_absent(term, key_id) {
             return Ok(None);
         }
+        let (hash, absent_end) =
+            (mix_bits(term, key_id), self.results.get_absent_end((term, key_id)));
         let listed = self.results.find_retry((term, key_id)).cloned().unwrap_or_default();
         let start = absent_end.max(listed.end);
         if start == 0 {

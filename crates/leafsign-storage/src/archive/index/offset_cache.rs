@@ -27,9 +27,13 @@ impl OffsetCache {
         self.0.set_word(hash as usize, slot);
     }
 
+    pub fn get_slot(&self, hash: u64) -> u64 {
+        self.0.get_word(hash as usize)
+    }
+
     /// The record at the result may be that of another request.
     pub fn find_offset(&self, hash: u64) -> Option<u64> {
-        let slot = self.0.get_word(hash as usize);
+        let slot = self.get_slot(hash);
         (slot & OFFSET_MASK).checked_sub(1).filter(|_| (slot ^ hash) & !OFFSET_MASK == 0)
     }
 }

@@ -74,6 +74,7 @@ impl RequestIndex {
         lookups: impl IntoIterator<Item = PlannedLookup<Id>>,
     ) -> Result<bool> {
         self.update_view();
+        self.results.unbound_batch_start = None;
         self.retry_reads.deferred.clear();
         if !self.retry_reads.running.is_empty() {
             self.store_deferrable(self.read_pool.take_finished(None));
@@ -123,6 +124,10 @@ impl RequestIndex {
         if !deferrable.is_empty() {
             self.read_retries(deferrable)?;
         }
+        let flushed_len = self.catalog.segments.get_flushed_len();
+        if are_all_absent && self.open_memtable.range.end == flushed_len {
+            self.results.unbound_batch_start = Some(flushed_len);
+        }
         Ok(are_all_absent)
     }
 
@@ -145,6 +150,9 @@ impl RequestIndex {
         }));
         let hashes = Vec::from_iter(results.iter().map(|(it, _)| mix_bits(it.term, it.key_id)));
         black_box(hashes.iter().fold(0, |sum, &hash| sum ^ self.open_memtable.get_home_slot(hash)));
+        // The append of a binding writes this slot, and the next atomic operation would wait for that.
+        let new_hashes = hashes.iter().zip(lookups).filter(|(_, lookup)| !lookup.is_deferrable);
+        black_box(new_hashes.fold(0, |sum, (&hash, _)| sum ^ self.offset_cache.get_slot(hash)));
         let (view, key_filters) = (&*self.view, self.catalog.filters.key_filters.read());
         let key_filters = Vec::from_iter(results.iter().map(|(probe, _)| {
             let is_needed = probe.offsets.start < view.get_indexed_len();

@@ -18,6 +18,9 @@ pub struct ResultCache {
     absent_ends: Vec<(RequestKey, u64)>,
     /// The current generation, and the previous one.
     retries: [HashMap<RequestKey, ListedRecords>; 2],
+    /// The flushed length at the last preparation, if the index was complete, had no placeholder, and
+    /// listed none of the requests.
+    pub unbound_batch_start: Option<u64>,
 }
 
 /// All that the runs below `end` list for a request.
@@ -31,7 +34,11 @@ impl ResultCache {
     /// With chunks of 8 MiB it has 131,072 slots, for the requests between a leader's lookup and its entry.
     pub fn new(chunk_len: u64) -> Self {
         let slot_count = (chunk_len as usize / 64).max(1024).next_power_of_two();
-        Self { absent_ends: vec![((0, 0), 0); slot_count], retries: Default::default() }
+        Self {
+            absent_ends: vec![((0, 0), 0); slot_count],
+            retries: Default::default(),
+            unbound_batch_start: None,
+        }
     }
 
     /// Returns an offset below which `request` has no binding.
