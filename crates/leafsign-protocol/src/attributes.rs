@@ -57,7 +57,12 @@ impl Attributes {
 
     /// Returns an upper bound for the encoded length of the pairs, if each text is below 16 KiB.
     pub fn count_bytes(&self) -> usize {
-        self.list_pairs().map(|(name, value)| name.len() + value.len() + 4).sum()
+        self.list_pairs().map(|(name, value)| Self::count_pair_bytes(name, value)).sum()
+    }
+
+    /// Returns what one pair adds to [`Self::count_bytes`].
+    pub(crate) fn count_pair_bytes(name: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> usize {
+        name.as_ref().len() + value.as_ref().len() + 4
     }
 
     /// Returns the pairs of both; for a name that both have, the value of `overrides`.
@@ -69,6 +74,7 @@ impl Attributes {
         }
     }
 
+    #[inline]
     fn list_pairs(&self) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> + Clone {
         const INVARIANT: &str = "attributes hold a valid encoding";
         let mut input = &self.0[..];

@@ -195,27 +195,28 @@ impl LoginRule {
 
     /// Returns `iss`, `sub`, the rule's claims, and as many descriptive ones as fit.
     pub fn select_recorded_claims(&self, login: &Login) -> Result<Attributes, Refusal> {
-        let select =
-            |name: &str| Attributes::from_iter(login.claims.get(name).map(|value| (name, value)));
+        let claims = Vec::from_iter(login.claims.iter());
+        let find_claim = |name: &str| claims.iter().copied().find(|claim| claim.0 == name);
         let required = ["iss", "sub"].into_iter().chain(self.claims.keys().map(String::as_str));
-        let mut claims =
-            required.fold(Attributes::default(), |claims, name| claims.merge(&select(name)));
+        let mut selected = BTreeMap::from_iter(required.filter_map(find_claim));
+        let mut byte_count: usize =
+            selected.iter().map(|(name, value)| Attributes::count_pair_bytes(name, value)).sum();
         // A binding's record adds the person's name.
         let name_bytes = self.role.map_or(0, |_| PERSON_CLAIM.len() + MAX_DISPLAY_NAME_LEN + 4);
         let max_bytes = MAX_RECORDED_CLAIM_BYTES - name_bytes;
-        if claims.count_bytes() > max_bytes {
+        if byte_count > max_bytes {
             return Err(Refusal::InvalidRequest(format!(
                 "iss, sub and the claims of rule {:?} exceed the limit of {max_bytes} bytes",
                 self.name
             )));
         }
-        for name in DESCRIPTIVE_CLAIMS {
-            let extended = claims.merge(&select(name));
-            if extended.count_bytes() <= max_bytes {
-                claims = extended;
+        for (name, value) in DESCRIPTIVE_CLAIMS.into_iter().filter_map(find_claim) {
+            let extended_count = byte_count + Attributes::count_pair_bytes(name, value);
+            if extended_count <= max_bytes && selected.insert(name, value).is_none() {
+                byte_count = extended_count;
             }
         }
-        Ok(claims)
+        Ok(selected.into_iter().collect())
     }
 }
 

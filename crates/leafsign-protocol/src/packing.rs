@@ -133,13 +133,28 @@ pub(crate) fn append_text(output: &mut Vec<u8>, text: &[u8]) {
 
 /// Appends the lengths of the prefix and the suffix that `text` shares with `base`, and its middle.
 pub(crate) fn append_text_difference(output: &mut Vec<u8>, base: &[u8], text: &[u8]) {
-    let is_equal = |(first, second): &(&u8, &u8)| first == second;
-    let prefix_len = base.iter().zip(text).take_while(is_equal).count();
+    let prefix_len = count_common_prefix(base, text);
     let (base, text) = (&base[prefix_len..], &text[prefix_len..]);
-    let suffix_len = base.iter().rev().zip(text.iter().rev()).take_while(is_equal).count();
+    let pairs = base.iter().rev().zip(text.iter().rev());
+    let suffix_len = pairs.take_while(|(first, second)| first == second).count();
     append_varint(output, prefix_len as u64);
     append_varint(output, suffix_len as u64);
     append_text(output, &text[..text.len() - suffix_len]);
+}
+
+/// Compares 8 bytes at a time. For such short texts that is also faster than a call of `memcmp`.
+#[inline]
+pub(crate) fn count_common_prefix(first: &[u8], second: &[u8]) -> usize {
+    let mut len = 0;
+    for (first, second) in first.as_chunks().0.iter().zip(second.as_chunks().0) {
+        let difference = u64::from_le_bytes(*first) ^ u64::from_le_bytes(*second);
+        if difference != 0 {
+            return len + difference.trailing_zeros() as usize / 8;
+        }
+        len += 8;
+    }
+    let pairs = first[len..].iter().zip(&second[len..]);
+    len + pairs.take_while(|(first, second)| first == second).count()
 }
 
 #[inline]

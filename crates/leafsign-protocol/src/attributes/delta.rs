@@ -9,8 +9,8 @@
 
 use super::Attributes;
 use crate::packing::{
-    Unpacker, append_bytes, append_text, append_text_difference, append_varint, take_bytes,
-    take_varint,
+    Unpacker, append_bytes, append_text, append_text_difference, append_varint,
+    count_common_prefix, take_bytes, take_varint,
 };
 
 const EQUAL: u64 = 0;
@@ -20,8 +20,11 @@ const MAX_MASKED_COUNT: usize = 32;
 impl Attributes {
     /// Appends what [`Self::unpack_delta`] needs besides `base`.
     pub fn pack_delta(&self, base: &Self, output: &mut Vec<u8>) {
-        let (pairs, base_pairs) = (self.list_pairs(), base.list_pairs());
-        let Some(mask) = self.compute_change_mask(base) else {
+        let start = output.len();
+        output.push(0);
+        let Some(mask) = self.append_changed_values(base, output) else {
+            output.truncate(start);
+            let pairs = self.list_pairs();
             append_varint(output, LITERAL);
             append_varint(output, pairs.len() as u64);
             for (name, value) in pairs {
@@ -30,10 +33,12 @@ impl Attributes {
             }
             return;
         };
-        append_varint(output, if mask == 0 { EQUAL } else { LITERAL + mask });
-        for (index, ((_, value), (_, base_value))) in pairs.zip(base_pairs).enumerate() {
-            if mask >> index & 1 != 0 {
-                append_text_difference(output, base_value, value);
+        match if mask == 0 { EQUAL } else { LITERAL + mask } {
+            header @ ..0x80 => output[start] = header as u8,
+            header => {
+                let differences = output.split_off(start);
+                append_varint(output, header);
+                output.extend_from_slice(&differences[1..]);
             }
         }
     }
@@ -74,15 +79,32 @@ impl Attributes {
         Some(Self(unpacker.share_pending()))
     }
 
-    /// Returns a bit for each value that differs from that of `base`, unless the names differ.
-    fn compute_change_mask(&self, base: &Self) -> Option<u64> {
-        let (pairs, base_pairs) = (self.list_pairs(), base.list_pairs());
-        if pairs.len() != base_pairs.len() || pairs.len() > MAX_MASKED_COUNT {
+    /// Appends the difference of each value from that of `base`, if it has one, and returns a bit for
+    /// each. Returns `None` if the names differ.
+    #[inline]
+    fn append_changed_values(&self, base: &Self, output: &mut Vec<u8>) -> Option<u64> {
+        let (mut input, mut base_input) = (self.as_encoded(), base.as_encoded());
+        let (pair_count, mut mask) = (take_varint(&mut input)?, 0);
+        if take_varint(&mut base_input)? != pair_count || pair_count > MAX_MASKED_COUNT as u64 {
             return None;
         }
-        pairs.zip(base_pairs).enumerate().try_fold(0, |mask, (index, (pair, base_pair))| {
-            (pair.0 == base_pair.0).then(|| mask | u64::from(pair.1 != base_pair.1) << index)
-        })
+        // The bytes of `input` from its first difference on.
+        let count_rest =
+            |input: &[u8], base_input| input.len() - count_common_prefix(input, base_input);
+        let mut rest_len = count_rest(input, base_input);
+        for index in 0..pair_count {
+            take_bytes(&mut input).zip(take_bytes(&mut base_input))?;
+            if input.len() < rest_len {
+                return None;
+            }
+            let (value, base_value) = (take_bytes(&mut input)?, take_bytes(&mut base_input)?);
+            if input.len() < rest_len {
+                mask |= 1 << index;
+                append_text_difference(output, base_value, value);
+                rest_len = count_rest(input, base_input);
+            }
+        }
+        Some(mask)
     }
 }
 
@@ -125,6 +147,16 @@ mod tests {
                 prop_assert_eq!(decode::<Attributes>(&encode(&unpacked)).unwrap(), unpacked);
             }
         }
+    }
+
+    #[test]
+    fn stores_a_mask_of_two_bytes_before_the_differences() {
+        let create =
+            |value| Attributes::from_iter(('a'..='h').map(|name| (name.to_string(), value)));
+        assert_eq!(
+            pack(&create("y"), &create("x")),
+            [&[0x80, 2][..], &b"\0\0\x02y".repeat(8)].concat()
+        );
     }
 
     #[test]

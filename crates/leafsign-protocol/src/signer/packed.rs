@@ -85,7 +85,7 @@ impl SignRequest {
 
 impl Packable for SignRequest {
     fn get_group_id(&self) -> u64 {
-        self.token_hash.to_credential_id()
+        u64::from_le_bytes(*self.token_hash.0.first_chunk().expect("a hash has 32 bytes"))
     }
 
     fn get_text_len(&self) -> usize {

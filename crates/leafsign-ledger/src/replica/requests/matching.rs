@@ -6,7 +6,7 @@ use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::operation::get_start_time_ms;
 use leafsign_protocol::packing::PackedList;
 use leafsign_protocol::signer::{Outcome, SignRequest, SignResult, SignerCommand};
-use leafsign_protocol::{Appended, Refusal};
+use leafsign_protocol::{Appended, Refusal, TokenHash};
 
 use crate::state::{Answer, Reply, SignedItem};
 use crate::work::{AdminQuery, Snapshot};
@@ -48,9 +48,14 @@ pub fn match_reply(
             if requests.len() == items.len() =>
         {
             let is_packed = requests.is_packed;
-            let results =
-                requests.into_iter().zip(items).map(|(request, item)| match_item(request, item));
-            let results = PackedList::new(results.collect::<Option<_>>()?, is_packed);
+            let mut credential_ids = CredentialIds::default();
+            let mut pairs = requests.iter().zip(&items);
+            pairs
+                .all(|(request, item)| is_same_request(request, item, &mut credential_ids))
+                .then_some(())?;
+            let pairs = requests.into_iter().zip(items);
+            let results = pairs.map(|(request, item)| SignResult { request, result: item.result });
+            let results = PackedList::new(results.collect(), is_packed);
             Outcome::Signed { results, leases, has_other_copies }
         }
         (SignerCommand::Sign { .. }, Reply::Answer(Answer::StaleFencingToken)) => {
@@ -119,10 +124,23 @@ pub fn match_reply(
     }))
 }
 
-fn match_item(request: SignRequest, item: SignedItem) -> Option<SignResult> {
-    let is_match = request.message_digest == item.message_digest
+/// Caches [`TokenHash::to_credential_id`], which is a SHA-256. The hash's first byte selects the slot.
+#[derive(Default)]
+struct CredentialIds([Option<(TokenHash, u64)>; 32]);
+
+impl CredentialIds {
+    fn compute_id(&mut self, token_hash: TokenHash) -> u64 {
+        let slot = &mut self.0[usize::from(token_hash.0[0]) % 32];
+        match *slot {
+            Some((cached_hash, id)) if cached_hash == token_hash => id,
+            _ => slot.insert((token_hash, token_hash.to_credential_id())).1,
+        }
+    }
+}
+
+fn is_same_request(request: &SignRequest, item: &SignedItem, ids: &mut CredentialIds) -> bool {
+    request.message_digest == item.message_digest
         && (item.result.is_err()
             || ((&request.key_name, &request.request_id) == (&item.key_name, &item.request_id)
-                && request.token_hash.to_credential_id() == item.credential_id));
-    is_match.then_some(SignResult { request, result: item.result })
+                && ids.compute_id(request.token_hash) == item.credential_id))
 }
