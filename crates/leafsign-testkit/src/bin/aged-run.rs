@@ -30,6 +30,9 @@ struct Args {
     /// Bind that many requests instead, to check the synthetic history against a real one
     #[arg(long = "real")]
     is_real: bool,
+    /// Leave out the rows of the new ledger, except that at 12,000/s
+    #[arg(long = "only-aged", action = clap::ArgAction::SetFalse)]
+    measures_new_ledger: bool,
     #[arg(long, default_value_t = 64)]
     keys: usize,
     /// The replicas' `max_filter_len` after the ageing. Scale it as the indexed requests are scaled.
@@ -48,12 +51,21 @@ struct Args {
 fn main() -> Result<()> {
     let args = Args::parse();
     leafsign_testkit::raise_open_file_limit();
-    let cluster = ClusterBuilder::new(&args.binary).signer_count(1).start();
-    cluster.get_signer(0).kill();
+    let start_cluster = || {
+        let cluster = ClusterBuilder::new(&args.binary).signer_count(1).start();
+        cluster.get_signer(0).kill();
+        cluster
+    };
     println!(
         "row                      bindings/s   p50 ms   p99 ms  applier µs  RSS MB  read MB/s"
     );
-    measure_rows(&cluster, &args, "new")?;
+    if args.measures_new_ledger {
+        measure_rows(&start_cluster(), &args, "new")?;
+    }
+    // The logins of the saturated rows would make the state so long that its checkpoints are rare.
+    let cluster = start_cluster();
+    print!("{:24}", "before the ageing");
+    measure_row(&cluster, &args, args.keys, Demand::Rate(RELEASE_DAY_RATE))?;
     for (node, len) in cluster.ledgers.iter().zip(args.max_filter_len.iter().cycle()) {
         node.edit_config([("max_filter_len", (*len).into())]);
     }
