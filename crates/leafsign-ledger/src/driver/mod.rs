@@ -3,6 +3,8 @@
 //! One thread runs the step function, one the log writer and one the applier. Each job queue has
 //! its own threads, and the stores' requests run on the caller's tokio runtime.
 
+mod event_loop;
+mod inputs;
 mod stores;
 mod workers;
 
@@ -10,24 +12,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use crossbeam_channel::{Receiver, Sender, unbounded};
 use leafsign_protocol::operator::{OperatorCertificate, RevokedCertificates};
 use leafsign_protocol::{Address, Priority, ReplicaSet, Slot};
-use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
+use self::event_loop::{EventLoop, MetricsRequests, read_now};
+use self::inputs::InputSender;
 use self::stores::StoreClients;
 use self::workers::Workers;
 use crate::disk::{self, Disk};
-use crate::replica::{Action, Input, Now, Replica};
+use crate::replica::{Input, Replica};
 use crate::storage::FileSystem;
-use crate::timing::BATCH_INTERVAL;
 use crate::work::{Applier, LogWriter, Metrics};
 use crate::{ReplicaConfig, ReplicaError};
-
-/// The longest time between two polls while inputs wait. A request needs a poll at each of its
-/// steps, and the timers need one too.
-const POLL_INTERVAL: Duration = BATCH_INTERVAL.checked_div(4).unwrap();
 
 /// What a replica needs from its machine, beside its disk.
 pub trait Host: Send + Sync + 'static {
@@ -53,18 +50,9 @@ pub trait Host: Send + Sync + 'static {
 /// The handle of a running replica.
 #[derive(Clone)]
 pub struct Driver {
-    inputs: Sender<Input>,
-    metrics_requests: Arc<Mutex<Vec<oneshot::Sender<Metrics>>>>,
+    inputs: InputSender,
+    metrics_requests: MetricsRequests,
     exit: watch::Receiver<Option<Result<(), ReplicaError>>>,
-}
-
-struct EventLoop {
-    replica: Replica,
-    host: Arc<dyn Host>,
-    inputs: Receiver<Input>,
-    workers: Workers,
-    stores: StoreClients,
-    metrics_requests: Arc<Mutex<Vec<oneshot::Sender<Metrics>>>>,
 }
 
 impl Driver {
@@ -77,7 +65,7 @@ impl Driver {
         if let Some(description) = config.find_error() {
             return Err(ReplicaError::InvalidConfig(description));
         }
-        let (sender, inputs) = unbounded();
+        let (sender, inputs) = InputSender::create_channel();
         let stores = StoreClients::open(&config, sender.clone())?;
         host.fill_random(&mut config.storage.hash_seed);
         let Disk { metadata, state, archive, log_files, log } =
@@ -91,7 +79,7 @@ impl Driver {
         let workers =
             Workers::start(LogWriter::new(file_system.clone(), log_files), applier, &sender);
         let (metrics_requests, (exit_sender, exit)) =
-            (Arc::<Mutex<_>>::default(), watch::channel(None));
+            (MetricsRequests::default(), watch::channel(None));
         let event_loop = EventLoop {
             replica,
             host,
@@ -100,8 +88,9 @@ impl Driver {
             stores,
             metrics_requests: metrics_requests.clone(),
         };
+        let own_sender = sender.clone();
         workers::spawn_thread("replica".into(), move || {
-            let mut result = event_loop.run();
+            let mut result = event_loop.run(&own_sender);
             if result.as_ref().is_err_and(ReplicaError::is_corruption) {
                 result = disk::mark_damaged(&*file_system).and(result);
             }
@@ -110,7 +99,7 @@ impl Driver {
         Ok(Self { inputs: sender, metrics_requests, exit })
     }
 
-    /// Decodes a frame on the calling thread. `from` must come from the peer's certificate.
+    /// Decodes a frame on the calling thread, which may also run its step. `from` must come from the peer's certificate.
     pub fn handle_frame(
         &self,
         from: Address,
@@ -118,32 +107,32 @@ impl Driver {
         frame: &[u8],
     ) {
         match Input::from_frame(from, get_certificate, frame) {
-            Ok(input) => _ = self.inputs.send(input),
+            Ok(input) => self.inputs.deliver_input(input),
             Err(error) => tracing::warn!(?from, %error, "ignoring a frame"),
         }
     }
 
     /// Reports that a connection to `peer` has begun or ended, so frames to it may have been lost.
     pub fn handle_link_reset(&self, peer: Slot) {
-        let _ = self.inputs.send(Input::LinkReset(peer));
+        self.inputs.queue_input(Input::LinkReset(peer));
     }
 
     /// Makes this replica refuse these certificates, log their revocation, and revoke their admin tokens.
     pub fn set_revocations(&self, revoked: Arc<RevokedCertificates>) {
-        let _ = self.inputs.send(Input::Revocations(revoked));
+        self.inputs.queue_input(Input::Revocations(revoked));
     }
 
     /// Returns `None` once the replica has stopped.
     pub async fn get_metrics(&self) -> Option<Metrics> {
         let (sender, receiver) = oneshot::channel();
         self.metrics_requests.lock().push(sender);
-        self.inputs.send(Input::GetMetrics).ok()?;
+        self.inputs.queue_input(Input::GetMetrics).then_some(())?;
         receiver.await.ok()
     }
 
     /// Makes the replica hand its work over, and exit.
     pub fn shut_down(&self) {
-        let _ = self.inputs.send(Input::ShutDown);
+        self.inputs.queue_input(Input::ShutDown);
     }
 
     /// After an error that [`ReplicaError::is_corruption`], a new process replaces the data.
@@ -151,61 +140,5 @@ impl Driver {
         let mut exit = self.exit.clone();
         let result = exit.wait_for(Option::is_some).await.expect("the event loop reports its exit");
         result.clone().expect("the wait ended on a result")
-    }
-}
-
-impl EventLoop {
-    fn run(mut self) -> Result<(), ReplicaError> {
-        let mut actions = Vec::new();
-        loop {
-            self.host.refuse_certificates(self.replica.get_logged_revocations());
-            self.host.connect_replicas(self.replica.get_replicas());
-            let timeout =
-                self.replica.get_deadline().saturating_sub(self.host.get_monotonic_time());
-            let mut next_input = self.inputs.recv_timeout(timeout).ok();
-            let mut now = read_now(&*self.host);
-            let poll_at = now.monotonic + POLL_INTERVAL;
-            loop {
-                let is_poll = next_input.is_none();
-                self.replica.handle_input(now, next_input.unwrap_or(Input::Poll), &mut actions);
-                if let Some(result) = actions.drain(..).find_map(|action| self.run_action(action)) {
-                    return result;
-                }
-                if is_poll {
-                    break;
-                }
-                next_input =
-                    if now.monotonic < poll_at { self.inputs.try_recv().ok() } else { None };
-                // Read for each input, so that a pause never lies between a clock check and its step.
-                (now.wall_time_ms, now.monotonic) =
-                    (self.host.get_wall_time_ms(), self.host.get_monotonic_time());
-            }
-        }
-    }
-
-    fn run_action(&mut self, action: Action) -> Option<Result<(), ReplicaError>> {
-        match action {
-            Action::Send { to, priority, frame } => self.host.send_frame(to, priority, frame),
-            Action::Run(task) => self.workers.run_task(task),
-            Action::Store(request) => self.stores.send_request(request),
-            Action::Metrics(mut metrics) => {
-                metrics.stages = self.replica.list_stage_metrics();
-                for sender in self.metrics_requests.lock().drain(..) {
-                    _ = sender.send((*metrics).clone());
-                }
-            }
-            Action::Exit(result) => return Some(result),
-        }
-        None
-    }
-}
-
-fn read_now(host: &dyn Host) -> Now {
-    let mut entropy = [0; 8];
-    host.fill_random(&mut entropy);
-    Now {
-        wall_time_ms: host.get_wall_time_ms(),
-        monotonic: host.get_monotonic_time(),
-        entropy: u64::from_le_bytes(entropy),
     }
 }

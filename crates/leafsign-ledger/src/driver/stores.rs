@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use aws_lc_rs::hmac;
-use crossbeam_channel::Sender;
 use leafsign_store::{
     ObjectName, ObjectOwner, ReservationStore, StoreError, StoreUrl, WriteOutcome,
 };
@@ -12,6 +11,7 @@ use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 
+use super::inputs::InputSender;
 use crate::replica::Input;
 use crate::reservations::{
     Content, StoreOperation, StoreRequest, StoreResponse, StoreResult, compute_store_id,
@@ -26,7 +26,7 @@ pub struct StoreClients {
     configured_ids: BTreeSet<u64>,
     record_key: hmac::Key,
     duplicate_head_writes: bool,
-    inputs: Sender<Input>,
+    inputs: InputSender,
     runtime: Handle,
 }
 
@@ -62,7 +62,7 @@ impl StoreIdentity {
 }
 
 impl StoreClients {
-    pub fn open(config: &ReplicaConfig, inputs: Sender<Input>) -> Result<Self, ReplicaError> {
+    pub fn open(config: &ReplicaConfig, inputs: InputSender) -> Result<Self, ReplicaError> {
         let layout = config.get_store_layout();
         let mut clients = Self {
             clients: BTreeMap::new(),
@@ -105,7 +105,7 @@ impl StoreClients {
                 Ok(client) => client.run_request(request).await,
                 Err(error) => convert_error(error),
             };
-            let _ = inputs.send(Input::Store(StoreResponse { sequence, result }));
+            inputs.deliver_input(Input::Store(StoreResponse { sequence, result }));
         });
     }
 

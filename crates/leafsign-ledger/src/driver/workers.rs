@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
 
+use super::inputs::InputSender;
 use crate::replica::Input;
 use crate::work::{
     Applier, ApplyOutput, ApplyQueue, ApplyTask, Completion, Job, JobContext, JobQueueKind,
@@ -29,7 +30,7 @@ pub fn spawn_thread(name: String, run: impl FnOnce() + Send + 'static) {
 }
 
 impl Workers {
-    pub fn start(log_writer: LogWriter, applier: Applier, inputs: &Sender<Input>) -> Self {
+    pub fn start(log_writer: LogWriter, applier: Applier, inputs: &InputSender) -> Self {
         let context = applier.get_context();
         let job_senders = JobSenders(Arc::new(
             JobQueueKind::ALL
@@ -41,13 +42,17 @@ impl Workers {
         let (own_job_senders, completions) = (job_senders.clone(), inputs.clone());
         spawn_thread("log".into(), move || {
             let result = write_log(log_writer, &log_queue, &own_job_senders, &completions);
-            result.unwrap_or_else(|error| _ = completions.send(Completion::Failed(error).into()));
+            result.unwrap_or_else(|error| {
+                _ = completions.queue_input(Completion::Failed(error).into())
+            });
         });
         let (own_job_senders, completions) = (job_senders.clone(), inputs.clone());
         spawn_thread("apply".into(), move || {
             let result =
                 apply_tasks_in_order(applier, &apply_queue, &own_job_senders, &completions);
-            result.unwrap_or_else(|error| _ = completions.send(Completion::Failed(error).into()));
+            result.unwrap_or_else(|error| {
+                _ = completions.queue_input(Completion::Failed(error).into())
+            });
         });
         Self { log_tasks, apply_tasks, job_senders }
     }
@@ -72,7 +77,7 @@ fn write_log(
     mut writer: LogWriter,
     queue: &Receiver<LogTask>,
     job_senders: &JobSenders,
-    inputs: &Sender<Input>,
+    inputs: &InputSender,
 ) -> Result<(), crate::ReplicaError> {
     let mut jobs = Vec::new();
     for first in queue {
@@ -80,7 +85,7 @@ fn write_log(
         writer
             .run_tasks(tasks, &mut jobs)?
             .into_iter()
-            .for_each(|completion| _ = inputs.send(completion.into()));
+            .for_each(|completion| inputs.send_completion(completion.into(), !queue.is_empty()));
         jobs.drain(..).for_each(|job| job_senders.run_job(job));
     }
     Ok(())
@@ -90,7 +95,7 @@ fn apply_tasks_in_order(
     mut applier: Applier,
     queue: &Receiver<ApplyTask>,
     job_senders: &JobSenders,
-    inputs: &Sender<Input>,
+    inputs: &InputSender,
 ) -> Result<(), crate::ReplicaError> {
     let (mut tasks, mut outputs) = (ApplyQueue::default(), Vec::new());
     loop {
@@ -100,7 +105,8 @@ fn apply_tasks_in_order(
         for output in outputs.drain(..) {
             match output {
                 ApplyOutput::Completion(completion) => {
-                    _ = inputs.send(Input::Completion(completion))
+                    let has_tasks = !(tasks.is_empty() && queue.is_empty());
+                    inputs.send_completion(Input::Completion(completion), has_tasks)
                 }
                 ApplyOutput::Job(job) => job_senders.run_job(job),
             }
@@ -111,7 +117,7 @@ fn apply_tasks_in_order(
 fn start_job_threads(
     queue_kind: JobQueueKind,
     context: &Arc<JobContext>,
-    inputs: &Sender<Input>,
+    inputs: &InputSender,
 ) -> Sender<Job> {
     let (sender, jobs) = unbounded::<Job>();
     for index in 0..queue_kind.get_thread_count() {
@@ -121,7 +127,7 @@ fn start_job_threads(
                 let completion = job.run(&context).map_or_else(Completion::Failed, |output| {
                     Completion::Job { queue_kind, output }
                 });
-                let _ = inputs.send(completion.into());
+                inputs.queue_input(completion.into());
             }
         });
     }

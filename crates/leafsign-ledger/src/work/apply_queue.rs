@@ -21,6 +21,10 @@ pub struct ApplyQueue {
 }
 
 impl ApplyQueue {
+    pub fn is_empty(&self) -> bool {
+        self.tasks.is_empty()
+    }
+
     pub fn push_task(&mut self, task: ApplyTask) {
         let overtakes_entries = matches!(
             task,
