@@ -33,24 +33,36 @@ class MemberFaults:
         self.pool = pool
         self.relay = relay
         self.generator = generator
+        self._kill_indexes = generator.sample(range(3), 3)
 
-    def generate_replica_faults(self, kill_command: Callable[[], None]) -> Iterator[Fault]:
-        """Yields a kill, a pause, a partition and an old disk in a random order, then the other faults, and so on."""
+    def generate_replica_faults(self, kill_command: Callable[[], None] | None = None) -> Iterator[Fault]:
+        """Yields a kill, a pause, a partition and an old disk in a random order, then an empty disk, and so on.
+
+        The three changes that have a `kill_command` each get another kind of kill.
+        """
         ledgers, restore_disk = self.cluster.ledgers, partial(restore_old_disk, self.cluster)
+
+        def kill_command_and_leader() -> None:
+            assert kill_command, "this change has no command"
+            kill_command()
+            self.restart_replicas([self.find_leader()])
+
+        kills: list[Fault] = [
+            ("kill the leader", lambda: self.restart_replicas([self.find_leader()])),
+            ("kill all replicas", lambda: self.restart_replicas(ledgers)),
+            ("kill the command and the leader", kill_command_and_leader),
+        ]
+        kill = kills[self._kill_indexes.pop() if kill_command else 0]
         while True:
             yield from self._shuffle_faults(
-                ("kill the leader", lambda: self.restart_replicas([self.find_leader()])),
+                kill,
                 ("pause the leader", lambda: self.pause_processes([self.find_leader()])),
                 ("cut the leader off", self.isolate_leader),
                 ("old disk on the leader", lambda: self.restart_replicas([self.find_leader()], restore_disk)),
             )
-            yield from self._shuffle_faults(
-                ("kill the command", kill_command),
-                ("kill all replicas", lambda: self.restart_replicas(ledgers)),
-                (
-                    "empty disk on the newest replica",
-                    lambda: self.restart_replicas(ledgers[-1:], lambda node: empty_directory(node.data_dir)),
-                ),
+            yield (
+                "empty disk on the newest replica",
+                lambda: self.restart_replicas(ledgers[-1:], lambda node: empty_directory(node.data_dir)),
             )
 
     def list_pool_faults(self) -> list[Fault]:

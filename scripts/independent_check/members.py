@@ -180,9 +180,7 @@ class MemberChanges(Restores):
         """Changes `nodes` in groups, with a fault of the replicas during each and one of the pool after it."""
         faults = []
         if self.faults:
-            faults = list(
-                zip(self.faults.list_pool_faults(), self.faults.generate_replica_faults(lambda: None), strict=False)
-            )
+            faults = list(zip(self.faults.list_pool_faults(), self.faults.generate_replica_faults(), strict=False))
         *groups, last_group = (nodes[index :: len(faults) + 1] for index in range(len(faults) + 1))
         for group, (pool_fault, replica_fault) in zip(groups, faults, strict=True):
             with ThreadPoolExecutor(1) as executor:
