@@ -142,8 +142,6 @@ pub fn format_token(random_bytes: &[u8; 32]) -> String {
     format!("{TOKEN_PREFIX}{}", hex::encode(random_bytes))
 }
 
-const DEFAULT_ID_PREFIX: &str = "sha256:";
-
 impl MessageDigest {
     /// Hashes a whole message.
     pub fn from_message(message: &[u8]) -> Self {
@@ -152,13 +150,7 @@ impl MessageDigest {
 
     /// Returns the request ID of a request that names none.
     pub fn to_default_request_id(&self) -> String {
-        [DEFAULT_ID_PREFIX, const_hex::Buffer::<32>::new().format(&self.0)].concat()
-    }
-
-    /// Returns whether `request_id` is [`Self::to_default_request_id`].
-    pub fn is_default_request_id(&self, request_id: &str) -> bool {
-        let digits = request_id.strip_prefix(DEFAULT_ID_PREFIX);
-        digits.is_some_and(|digits| digits == const_hex::Buffer::<32>::new().format(&self.0))
+        crate::RequestId::from_digest(self).as_str().into()
     }
 }
 

@@ -43,6 +43,7 @@ pub use ids::*;
 pub use profile::DeviceProfile;
 pub use refusal::{ErrorCode, MIN_SECRET_DIGIT_COUNT, Refusal, redact_secrets};
 pub use replica_change::{MembershipStatus, ReplicaChange};
+pub use request_id::RequestId;
 pub use secret::derive_secret;
 pub use sectors::{MAX_GENERATION, Sectors};
 pub use slots::{MAX_REPLICA_COUNT, REMOVED_ADDRESS, ReplicaSet, SlotSet};
@@ -77,8 +78,8 @@ pub enum Priority {
 /// The built-in team of admin tokens.
 pub const ADMIN_TEAM: &str = "admin";
 
-/// A frame of up to this many bytes takes one allocation, of its exact length.
-const STACK_BUFFER_LEN: usize = 2048;
+/// A frame of up to this many bytes keeps no spare capacity.
+const SHORT_FRAME_LEN: usize = 2048;
 
 /// A frame that is not a valid encoding of the expected message type.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -87,12 +88,9 @@ pub struct DecodeError(#[from] postcard::Error);
 
 /// Encodes `message` as one frame.
 pub fn encode<T: Serialize>(message: &T) -> Bytes {
-    match postcard::to_slice(message, &mut [0; STACK_BUFFER_LEN]) {
-        Ok(frame) => Bytes::copy_from_slice(frame),
-        Err(_) => postcard::to_io(message, Vec::with_capacity(2 * STACK_BUFFER_LEN))
-            .expect("every message type has a postcard encoding")
-            .into(),
-    }
+    let frame = postcard::to_extend(message, Vec::with_capacity(SHORT_FRAME_LEN))
+        .expect("every message type has a postcard encoding");
+    if frame.len() <= SHORT_FRAME_LEN { Bytes::copy_from_slice(&frame) } else { frame.into() }
 }
 
 /// Decodes one frame.

@@ -47,8 +47,9 @@ pub fn check_name(kind: &str, name: &str) -> Result<(), Refusal> {
 
 /// Checks a request ID.
 pub fn check_request_id(request_id: &str) -> Result<(), Refusal> {
+    // Unlike `all`, a fold is vectorized.
     if (1..=MAX_REQUEST_ID_LEN).contains(&request_id.len())
-        && request_id.bytes().all(|byte| byte.is_ascii_graphic())
+        && request_id.bytes().fold(true, |is_valid, byte| is_valid & byte.is_ascii_graphic())
     {
         return Ok(());
     }

@@ -1,6 +1,9 @@
-//! Request IDs in double quotes, as the `Idempotency-Key` header specifies them: a String of
+//! Request IDs, also in double quotes, as the `Idempotency-Key` header specifies them: a String of
 //! RFC 9651, section 3.3.3.
 
+mod text;
+
+pub use self::text::RequestId;
 use crate::Refusal;
 use crate::limits::check_request_id;
 

@@ -176,7 +176,7 @@ pub enum SignerCommand {
 pub struct SignRequest {
     pub token_hash: TokenHash,
     pub key_name: CompactString,
-    pub request_id: CompactString,
+    pub request_id: crate::RequestId,
     pub message_digest: MessageDigest,
     /// If `key_name` denotes another key, the request is refused with
     /// [`Refusal::PublicKeyMismatch`], even as a retry.
@@ -194,7 +194,7 @@ pub enum TreeClaim {
     /// The binding is stored under `request_id`, or under its quoted form.
     Binding {
         team_id: TeamId,
-        request_id: CompactString,
+        request_id: crate::RequestId,
     },
 }
 

@@ -316,10 +316,7 @@ fn create_binding(number: u64) -> BindingRecord {
         attribution: (number.is_multiple_of(CREDENTIAL_INTERVAL))
             .then(|| Attribution { credential_id, data: Default::default() }),
         // An odd multiplier makes the IDs distinct and unordered.
-        request_id: compact_str::format_compact!(
-            "{:08x}",
-            (number as u32).wrapping_mul(0x9e37_79b1)
-        ),
+        request_id: format!("{:08x}", (number as u32).wrapping_mul(0x9e37_79b1)).into(),
     }
 }
 

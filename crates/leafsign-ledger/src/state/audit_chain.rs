@@ -36,7 +36,7 @@ impl LedgerState {
                     time_ms: binding.wall_time_ms,
                     team: self.teams.get(team_id).name.clone(),
                     key: key_name.clone(),
-                    request_id: binding.request_id,
+                    request_id: binding.request_id.as_str().into(),
                     leaf_index: binding.leaf_index,
                     digest: binding.message_digest,
                     credential: binding.attribution.map(|it| CredentialId(it.credential_id)),

@@ -15,7 +15,7 @@ use leafsign_protocol::operator::RevokedCertificates;
 use leafsign_protocol::packing::PackedList;
 use leafsign_protocol::{
     Attributes, DeviceProfile, Epoch, FencingToken, KeyId, LogPosition, Mark, MessageDigest,
-    Refusal, SessionId, Slot, TeamId, TokenHash, decode, encode,
+    Refusal, RequestId, SessionId, Slot, TeamId, TokenHash, decode, encode,
 };
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -214,7 +214,7 @@ pub struct SignItem {
     pub key_index: KeyIndex,
     #[serde(with = "postcard::fixint::le")]
     pub credential_id: u64,
-    pub request_id: CompactString,
+    pub request_id: RequestId,
     pub is_id_quoted: bool,
     pub message_digest: MessageDigest,
     pub annotations: Attributes,

@@ -2,7 +2,7 @@
 
 use compact_str::CompactString;
 use leafsign_protocol::signer::{BoundLeaf, LeaseHint};
-use leafsign_protocol::{FencingToken, MessageDigest, Refusal, SessionId, Slot};
+use leafsign_protocol::{FencingToken, MessageDigest, Refusal, RequestId, SessionId, Slot};
 
 use super::decision::{Answer, Origin, StateDigest};
 
@@ -31,7 +31,7 @@ pub enum Reply {
 pub struct SignedItem {
     pub credential_id: u64,
     pub key_name: CompactString,
-    pub request_id: CompactString,
+    pub request_id: RequestId,
     pub message_digest: MessageDigest,
     pub result: Result<BoundLeaf, Refusal>,
 }

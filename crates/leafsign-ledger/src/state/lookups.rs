@@ -266,7 +266,7 @@ impl LedgerState {
             unknown_offset = unknown_offset.or(unknown_range.map(|range| range.start));
             let Some(binding) = binding else { continue };
             // Only release 0.1.0 wrote no attribution. In a later binding, quotes are part of the ID.
-            let is_other_id = request_id != item.request_id && binding.attribution.is_some();
+            let is_other_id = item.request_id != request_id && binding.attribution.is_some();
             if is_other_id && self.header.has_version_4() {
                 continue;
             }

@@ -1,8 +1,8 @@
 //! The packed form of the requests in an entry, since cluster version 5.
 
-use leafsign_protocol::Attributes;
 use leafsign_protocol::packing::{Packable, Unpacker, append_value, append_varint, take_varint};
 use leafsign_protocol::signer::RequestFields;
+use leafsign_protocol::{Attributes, RequestId};
 
 use super::decision::{SignItem, Verdict};
 
@@ -10,7 +10,7 @@ const HAS_CREDENTIAL: u8 = 1;
 const HAS_TEAM_AND_KEY: u8 = 2;
 
 impl SignItem {
-    fn get_fields(&self) -> RequestFields<&str, &Attributes> {
+    fn get_fields(&self) -> RequestFields<&RequestId, &Attributes> {
         let Self { ref request_id, is_id_quoted, message_digest, ref annotations, .. } = *self;
         RequestFields { request_id, is_id_quoted, message_digest, annotations }
     }

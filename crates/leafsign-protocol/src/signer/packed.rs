@@ -1,13 +1,11 @@
 //! The packed form of the requests that a signer submits, and of their results.
 
-use compact_str::CompactString;
-
 use super::{BoundLeaf, SignRequest, SignResult};
 use crate::packing::{
     Packable, Unpacker, append_text_difference, append_value, append_varint, take_bytes,
     take_varint,
 };
-use crate::{Attributes, MessageDigest, TokenHash};
+use crate::{Attributes, MessageDigest, RequestId, TokenHash};
 
 const IS_ID_DEFAULT: u8 = 1;
 const IS_ID_QUOTED: u8 = 2;
@@ -26,11 +24,11 @@ pub struct RequestFields<Id, Map> {
     pub annotations: Map,
 }
 
-impl RequestFields<&str, &Attributes> {
+impl RequestFields<&RequestId, &Attributes> {
     /// Also stores the low 6 bits of `flags`.
     #[inline]
     pub fn pack(self, base: Option<Self>, flags: u8, output: &mut Vec<u8>) {
-        let is_id_default = self.message_digest.is_default_request_id(self.request_id);
+        let is_id_default = self.request_id.is_default_for(&self.message_digest);
         output.push(
             flags << FIRST_CALLER_BIT
                 | (u8::from(is_id_default) * IS_ID_DEFAULT)
@@ -48,23 +46,23 @@ impl RequestFields<&str, &Attributes> {
     }
 }
 
-impl RequestFields<CompactString, Attributes> {
+impl RequestFields<RequestId, Attributes> {
     /// Reverses [`RequestFields::pack`], and also returns its `flags`.
     #[inline]
     pub fn unpack(
-        base: Option<RequestFields<&str, &Attributes>>,
+        base: Option<RequestFields<&RequestId, &Attributes>>,
         unpacker: &mut Unpacker<'_>,
     ) -> Option<(Self, u8)> {
         let [flags] = unpacker.take_array()?;
         let message_digest = MessageDigest(unpacker.take_array()?);
         let request_id = if flags & IS_ID_DEFAULT != 0 {
-            message_digest.to_default_request_id().into()
+            RequestId::from_digest(&message_digest)
         } else {
             let base_id = base.as_ref().map_or("", |base| base.request_id);
             unpacker.copy_text_difference(base_id.as_bytes())?;
-            let request_id = CompactString::from_utf8(take_bytes(&mut &unpacker.pending[..])?);
+            let request_id = str::from_utf8(take_bytes(&mut &unpacker.pending[..])?).ok()?.into();
             unpacker.pending.clear();
-            request_id.ok()?
+            request_id
         };
         let annotations = match base {
             Some(base) => Attributes::unpack_delta(base.annotations, unpacker),
@@ -77,7 +75,7 @@ impl RequestFields<CompactString, Attributes> {
 }
 
 impl SignRequest {
-    fn get_fields(&self) -> RequestFields<&str, &Attributes> {
+    fn get_fields(&self) -> RequestFields<&RequestId, &Attributes> {
         let Self { ref request_id, is_id_quoted, message_digest, ref annotations, .. } = *self;
         RequestFields { request_id, is_id_quoted, message_digest, annotations }
     }

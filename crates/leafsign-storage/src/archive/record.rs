@@ -4,9 +4,8 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
-use compact_str::CompactString;
-use leafsign_protocol::MessageDigest;
 use leafsign_protocol::packing::{Unpacker, append_bytes, append_varint};
+use leafsign_protocol::{MessageDigest, RequestId};
 use serde::{Deserialize, Serialize};
 
 use super::frame::{
@@ -55,7 +54,7 @@ pub struct BindingRecord {
     pub leaf_index: u64,
     pub wall_time_ms: u64,
     pub message_digest: [u8; 32],
-    pub request_id: CompactString,
+    pub request_id: RequestId,
     pub attribution: Option<Attribution>,
 }
 
@@ -219,8 +218,7 @@ pub fn encode_compact_binding(
     let Some(Attribution { credential_id, data }) = &binding.attribution else {
         return encode_binding(output, anchor, binding);
     };
-    let is_default =
-        MessageDigest(binding.message_digest).is_default_request_id(&binding.request_id);
+    let is_default = binding.request_id.is_default_for(&MessageDigest(binding.message_digest));
     let tag = if is_default { DEFAULT_ID_BINDING_TAG } else { CHOSEN_ID_BINDING_TAG };
     append_frame(output, tag, anchor, |output| {
         output.extend_from_slice(&binding.key_id.to_le_bytes());
@@ -286,7 +284,7 @@ fn decode_record<'a>(frame: &Frame<'a>) -> Option<Record<'a>> {
                 leaf_index: fields.get_u64_le(),
                 wall_time_ms: fields.get_u64_le(),
                 message_digest: fields.try_into().ok()?,
-                request_id: CompactString::from_utf8(request_id).ok()?,
+                request_id: str::from_utf8(request_id).ok()?.into(),
                 attribution,
             }))
         }
@@ -305,8 +303,8 @@ fn decode_compact_binding(frame: &Frame<'_>) -> Option<BindingRecord> {
     let message_digest = fields.try_into().ok()?;
     let mut unpacker = Unpacker::new(rest);
     let (team_id, leaf_index, wall_time_ms) = unpacker.take_value()?;
-    let request_id: CompactString = match frame.tag {
-        DEFAULT_ID_BINDING_TAG => MessageDigest(message_digest).to_default_request_id().into(),
+    let request_id = match frame.tag {
+        DEFAULT_ID_BINDING_TAG => RequestId::from_digest(&MessageDigest(message_digest)),
         _ => unpacker.take_value()?,
     };
     let attribution =

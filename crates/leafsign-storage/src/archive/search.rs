@@ -160,8 +160,9 @@ impl SearchFilter {
         self.team_id.is_none_or(|team_id| team_id == binding.team_id)
             && self.key_id.is_none_or(|key_id| key_id == binding.key_id)
             && self.request_id.as_ref().is_none_or(|request_id| {
-                *request_id == binding.request_id
-                    || unquote_request_id(request_id).is_some_and(|id| id == binding.request_id)
+                *request_id == binding.request_id.as_str()
+                    || unquote_request_id(request_id)
+                        .is_some_and(|id| id == binding.request_id.as_str())
             })
             && self.message_digest.is_none_or(|digest| digest == binding.message_digest)
             && self.leaf_index.is_none_or(|leaf_index| leaf_index == binding.leaf_index)

@@ -116,7 +116,7 @@ impl State {
             leaf_index: leaf,
             wall_time_ms: self.clock.wall_time_ms,
             message_digest: request.message_digest,
-            request_id: request.request_id,
+            request_id: request.request_id.into(),
             attribution: None,
         }))
     }

@@ -46,7 +46,7 @@ fn create_binding(number: u64, leaf_index: u64) -> BindingRecord {
         leaf_index,
         wall_time_ms: 1_800_000_000_000,
         message_digest: [leaf_index as u8; 32],
-        request_id: compact_str::format_compact!("request-{}", number / 4),
+        request_id: format!("request-{}", number / 4).into(),
         attribution: None,
     }
 }

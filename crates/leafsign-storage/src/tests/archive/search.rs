@@ -28,7 +28,7 @@ fn generate_binding(rng: &mut Rng, wall_time_ms: u64) -> BindingRecord {
         leaf_index: generate_skewed(rng, 12).rotate_right(1),
         wall_time_ms,
         message_digest: [generate_skewed(rng, 8) as u8; 32],
-        request_id: compact_str::format_compact!("{}", generate_skewed(rng, 12)),
+        request_id: generate_skewed(rng, 12).to_string().into(),
         attribution: Some(attribution).filter(|_| rng.bool()),
     }
 }
