@@ -1,22 +1,37 @@
-//! The threads of the log writer, the applier and the job queues. Each ends with its queue, or after an error.
+//! The threads of the log writer, the decoder, the applier and the job queues. Each ends with its queue, or after an error.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crossbeam_channel::{Receiver, Sender, unbounded};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use crossbeam_channel::{Receiver, Select, Sender, bounded, unbounded};
 
 use super::inputs::InputSender;
+use crate::consensus::Entry;
 use crate::replica::Input;
 use crate::work::{
-    Applier, ApplyOutput, ApplyQueue, ApplyTask, Completion, Job, JobContext, JobQueueKind,
-    LogTask, LogWriter, Task,
+    Applier, ApplyOutput, ApplyQueue, ApplyTask, Completion, DecodedEntry, Job, JobContext,
+    JobQueueKind, LogTask, LogWriter, Task,
 };
+
+/// The applier decodes a shorter entry in less time than the decoder takes to wake.
+const MIN_DECODED_ENTRY_LEN: usize = 4 << 10;
 
 /// The replica bounds each queue.
 pub struct Workers {
     log_tasks: Sender<LogTask>,
     apply_tasks: Sender<ApplyTask>,
+    undecoded_entries: Sender<Entry>,
+    /// The latest [`Applier::expects_reads`].
+    expects_reads: Arc<AtomicBool>,
     job_senders: JobSenders,
+}
+
+struct ApplierQueues {
+    tasks: Receiver<ApplyTask>,
+    decoded_entries: Receiver<DecodedEntry>,
+    expects_reads: Arc<AtomicBool>,
 }
 
 #[derive(Clone)]
@@ -47,6 +62,13 @@ impl Workers {
             });
         });
         let (own_job_senders, completions) = (job_senders.clone(), inputs.clone());
+        let (undecoded_entries, decoded_entries) = start_decoder(applier.get_max_version());
+        let expects_reads = Arc::<AtomicBool>::default();
+        let apply_queue = ApplierQueues {
+            tasks: apply_queue,
+            decoded_entries,
+            expects_reads: expects_reads.clone(),
+        };
         spawn_thread("apply".into(), move || {
             let result =
                 apply_tasks_in_order(applier, &apply_queue, &own_job_senders, &completions);
@@ -54,13 +76,21 @@ impl Workers {
                 _ = completions.queue_input(Completion::Failed(error).into())
             });
         });
-        Self { log_tasks, apply_tasks, job_senders }
+        Self { log_tasks, apply_tasks, undecoded_entries, expects_reads, job_senders }
     }
 
     /// A worker that has failed has reported it, so its tasks can be dropped.
     pub fn run_task(&self, task: Task) {
         match task {
-            Task::Log(task) => _ = self.log_tasks.send(task),
+            Task::Log(task) => {
+                if let LogTask::Append { entry, .. } = &task
+                    && (entry.bytes.len() >= MIN_DECODED_ENTRY_LEN
+                        || self.expects_reads.load(Ordering::Relaxed))
+                {
+                    _ = self.undecoded_entries.send(entry.clone());
+                }
+                _ = self.log_tasks.send(task)
+            }
             Task::Apply(task) => _ = self.apply_tasks.send(task),
             Task::Job(job) => self.job_senders.run_job(job),
         }
@@ -91,17 +121,55 @@ fn write_log(
     Ok(())
 }
 
+/// The thread waits while the applier has no room for its results.
+fn start_decoder(max_version: u32) -> (Sender<Entry>, Receiver<DecodedEntry>) {
+    let ((entry_sender, entries), (result_sender, results)) = (unbounded(), bounded(16));
+    spawn_thread("decode".into(), move || {
+        let mut decoded = entries.iter().filter_map(|it| DecodedEntry::decode(&it, max_version));
+        _ = decoded.try_for_each(|decoded| result_sender.send(decoded).ok());
+    });
+    (entry_sender, results)
+}
+
 fn apply_tasks_in_order(
     mut applier: Applier,
-    queue: &Receiver<ApplyTask>,
+    ApplierQueues { tasks: queue, decoded_entries, expects_reads }: &ApplierQueues,
     job_senders: &JobSenders,
     inputs: &InputSender,
 ) -> Result<(), crate::ReplicaError> {
     let (mut tasks, mut outputs) = (ApplyQueue::default(), Vec::new());
     loop {
-        queue.try_iter().take(queue.len()).for_each(|task| tasks.push_task(task));
-        let Some(task) = tasks.pop_task().or_else(|| queue.recv().ok()) else { return Ok(()) };
+        while applier.has_room_for_decoded_entry()
+            && let Ok(decoded) = decoded_entries.try_recv()
+        {
+            applier.add_decoded_entry(decoded)?;
+        }
+        for task in queue.try_iter().take(queue.len()) {
+            if !tasks.is_empty() {
+                applier.start_reads(&task)?;
+            }
+            tasks.push_task(task);
+        }
+        let task = match tasks.pop_task() {
+            Some(task) => task,
+            None => {
+                let mut select = Select::new();
+                let task_index = select.recv(queue);
+                if applier.has_room_for_decoded_entry() {
+                    select.recv(decoded_entries);
+                }
+                let operation = select.select();
+                if operation.index() != task_index {
+                    let Ok(decoded) = operation.recv(decoded_entries) else { return Ok(()) };
+                    applier.add_decoded_entry(decoded)?;
+                    continue;
+                }
+                let Ok(task) = operation.recv(queue) else { return Ok(()) };
+                task
+            }
+        };
         applier.run_task(task, &mut outputs)?;
+        expects_reads.store(applier.expects_reads(), Ordering::Relaxed);
         for output in outputs.drain(..) {
             match output {
                 ApplyOutput::Completion(completion) => {

@@ -419,7 +419,9 @@ impl Request {
         OVERHEAD_BYTES
             + requests
                 .map(|request| {
-                    OVERHEAD_BYTES + request.request_id.len() + request.annotations.count_bytes()
+                    OVERHEAD_BYTES
+                        + request.request_id.len()
+                        + request.annotations.as_encoded().len()
                 })
                 .sum::<usize>()
     }

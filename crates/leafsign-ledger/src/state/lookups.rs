@@ -88,6 +88,15 @@ impl LedgerState {
         archive.prepare_lookups(items.flat_map(|item| self.plan_lookups(item)))
     }
 
+    /// Starts the disk reads of a later [`Self::prepare_lookups`].
+    pub fn start_lookups<'a>(
+        &self,
+        items: impl Iterator<Item = &'a SignItem>,
+        archive: &mut Archive,
+    ) -> Result<(), StorageError> {
+        archive.start_lookups(items.flat_map(|item| self.plan_lookups(item)))
+    }
+
     /// Returns the binding of `item`'s request ID, for the leader's verdict or for a reply.
     pub fn look_up(&self, item: &SignItem, records: &Records<'_>) -> Result<Lookup, StorageError> {
         match self.look_up_fetched(item, records) {

@@ -15,6 +15,7 @@ use super::Completion;
 use super::jobs::{
     Caller, CheckpointFile, Job, JobContext, JobOutput, JobQueueKind, StatusRecipient,
 };
+use super::lookahead::DecodedEntries;
 use super::snapshot::{AppliedSummary, KeyRates, Snapshot};
 use crate::consensus::Entry;
 use crate::disk::{CopyProgress, read_checkpoint, return_copied_segments};
@@ -107,6 +108,7 @@ pub struct Applier {
     pub(super) needs_whole_copy: bool,
     /// Whether `blocked_tasks` wait for a fetch, and not for a repair.
     awaits_fetch: bool,
+    pub(super) decoded_entries: DecodedEntries,
     slot: Slot,
     rates: KeyRates,
     /// Bytes of the entries since the last checkpoint, and the archive's length at that checkpoint.
@@ -154,6 +156,7 @@ impl Applier {
             compared_segment_count: 0,
             needs_whole_copy: false,
             awaits_fetch: false,
+            decoded_entries: DecodedEntries::default(),
             slot,
             rates,
             unsaved: (0, archive_len),
@@ -386,6 +389,7 @@ impl Applier {
     pub(super) fn adopt_state(&mut self) -> Result<(), ReplicaError> {
         (self.rates, self.unsaved) = (KeyRates::new(&self.state), (0, self.archive_len));
         self.blocked_marks.clear();
+        self.decoded_entries = DecodedEntries::default();
         self.state.audit_head.set_hasher(self.context.is_parallel.then(AuditHasher::start));
         self.check_state()
     }
@@ -408,7 +412,7 @@ impl Applier {
             |state: &LedgerState| state.header.clock.elapsed_us / FILTER_REVIEW_PERIOD_US;
         let (first_period, mut applied_count) = (get_period(&self.state), 0);
         for entry in entries {
-            let mut batch = Batch::decode(entry.get_payload(), self.max_version)?;
+            let mut batch = self.decoded_entries.take_batch(entry, self.max_version)?;
             if let Some(batch) = &mut batch {
                 self.context.key_encryption_key.empty_wrong_rewrappings(&self.state, batch)?;
             }
@@ -476,13 +480,14 @@ impl Applier {
     fn look_up(&mut self, batches: &[SignBatch]) -> Result<Vec<Lookup>, StorageError> {
         let items = batches.iter().flat_map(|batch| &batch.items);
         let authorized = items.clone().filter(|item| !matches!(item.verdict, Verdict::Refuse(_)));
-        self.state.prepare_lookups(authorized, &mut self.archive)?;
+        let are_unbound = self.state.prepare_lookups(authorized, &mut self.archive)?;
         let records = Records::Archive(&mut self.archive);
         let lookups = items.map(|item| match item.verdict {
             Verdict::Refuse(_) => Ok(Lookup::Unbound),
             _ if self.state.is_lookup_unverified(item.key_index, &records) => {
                 Ok(Lookup::Unverified)
             }
+            _ if are_unbound => Ok(Lookup::Unbound),
             _ => match self.state.look_up(item, &records) {
                 Err(StorageError::DamagedRecord { .. }) => Ok(Lookup::Damaged),
                 result => result,

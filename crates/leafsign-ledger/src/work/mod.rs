@@ -19,6 +19,7 @@ mod describe_approvals;
 mod history;
 mod jobs;
 mod log_writer;
+mod lookahead;
 mod prefix;
 mod prefix_jobs;
 mod public_keys;
@@ -42,6 +43,7 @@ pub use self::jobs::{
     TreeCursor, Waiter,
 };
 pub use self::log_writer::{LogTask, LogWriter};
+pub use self::lookahead::DecodedEntry;
 pub use self::prefix::{PrefixCheck, PrefixResult, PrefixTask};
 pub use self::public_keys::PublicKeyQuery;
 pub use self::snapshot::{AppliedSummary, PrefixSummary, Snapshot};

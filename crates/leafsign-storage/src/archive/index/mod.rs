@@ -61,7 +61,7 @@ use self::offset_cache::OffsetCache;
 pub use self::partition_set::PartitionScrub;
 use self::placeholders::PlaceholderIndex;
 pub use self::prepare::PlannedLookup;
-use self::prepare::RetryReads;
+use self::prepare::{RetryReads, SpeculativeReads};
 use self::read_pool::ReadPool;
 use self::recent::{CHUNKS_PER_GENERATION, RecentFilter};
 use self::result_cache::ResultCache;
@@ -103,6 +103,7 @@ pub struct RequestIndex {
     last_lookup: LastLookup,
     read_pool: ReadPool,
     retry_reads: RetryReads,
+    speculative_reads: SpeculativeReads,
     max_awaited_read_count: usize,
     /// By key ID, since the last review of the filters.
     lookup_counts: HashMap<u64, u32>,
@@ -141,6 +142,7 @@ impl RequestIndex {
             last_lookup: LastLookup::default(),
             read_pool: ReadPool::new(catalog.clone(), catalog.get_hasher(), has_workers),
             retry_reads: RetryReads::default(),
+            speculative_reads: SpeculativeReads::default(),
             max_awaited_read_count: options.index.max_awaited_read_count,
             lookup_counts: HashMap::default(),
             closed_memtables: VecDeque::new(),

@@ -3,6 +3,8 @@
 //! 1. The filters in memory are probed, with the cache misses overlapping.
 //! 2. The read pool decides the requests that no filter covers, and the appender waits for that.
 //! 3. It reads the records of old retries. Those that it has not read after a short wait are *deferred*.
+//!
+//! The first two steps can start *speculatively*, while earlier batches are still being applied.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +21,7 @@ use super::result_cache::{ListedRecords, RequestKey};
 use super::terms::{Request, mix_bits};
 use super::view::Probe;
 use super::wait_limit::{WAIT_TIMEOUT, WaitLimit};
+use crate::archive::Archive;
 use crate::{Result, StorageError};
 
 /// The cache misses of this many requests fit the TLB.
@@ -27,6 +30,10 @@ const PROBE_GROUP_LEN: usize = 64;
 const MAX_TEAM_READ_COUNT: usize = 4096;
 /// The records of this many of the latest segments are assumed to be in the page cache.
 const CACHED_SEGMENT_COUNT: u64 = 8;
+/// Further requests get no speculative read.
+const MAX_SPECULATIVE_COUNT: usize = 32 << 10;
+/// Speculation costs a second probe, so it ends after this many batches without a read.
+const SPECULATED_BATCH_COUNT: u32 = 64;
 
 /// A request whose lookup follows.
 pub struct PlannedLookup<Id> {
@@ -48,6 +55,13 @@ pub struct RetryReads {
     wait_limit: WaitLimit,
 }
 
+#[derive(Default)]
+pub struct SpeculativeReads {
+    running: HashSet<RequestKey>,
+    /// Of [`SPECULATED_BATCH_COUNT`].
+    remaining_batch_count: u32,
+}
+
 #[derive(Clone, Copy)]
 struct HashedLookup {
     request: RequestKey,
@@ -67,6 +81,24 @@ enum Presence {
     Recent,
 }
 
+impl Archive {
+    /// Returns whether recent batches have needed the disk, so that [`Self::start_lookups`] saves time.
+    pub fn expects_reads(&mut self) -> bool {
+        self.index.get_mut().speculative_reads.remaining_batch_count > 0
+    }
+
+    /// Starts the reads that a later [`Self::prepare_lookups`] of `lookups` would wait for. It changes
+    /// no result, and that call need not follow.
+    pub fn start_lookups<Id: AsRef<str>>(
+        &mut self,
+        lookups: impl IntoIterator<Item = PlannedLookup<Id>>,
+    ) -> Result<()> {
+        let index = self.index.get_mut();
+        let lookups = index.hash_lookups(lookups);
+        index.start_speculative_reads(&lookups)
+    }
+}
+
 impl RequestIndex {
     /// Implements `Archive::prepare_lookups`.
     pub fn prepare_lookups<Id: AsRef<str>>(
@@ -79,11 +111,8 @@ impl RequestIndex {
         if !self.retry_reads.running.is_empty() {
             self.store_deferrable(self.read_pool.take_finished(None));
         }
-        let lookups = Vec::from_iter(lookups.into_iter().map(|lookup| {
-            let PlannedLookup { team_id, key_id, request_id, is_deferrable } = lookup;
-            let term = self.hasher.compute_request_term(team_id, request_id.as_ref());
-            HashedLookup { request: (term, key_id), team_id, is_deferrable }
-        }));
+        let lookups = self.hash_lookups(lookups);
+        self.finish_speculative_reads(&lookups);
         let (mut required, mut deferrable, mut are_all_absent) = (Vec::new(), Vec::new(), true);
         for group in lookups.chunks(PROBE_GROUP_LEN) {
             for (lookup, (probe, presence)) in group.iter().zip(self.probe_memory(group)) {
@@ -103,7 +132,10 @@ impl RequestIndex {
                 }
             }
         }
+        let batch_count = &mut self.speculative_reads.remaining_batch_count;
+        *batch_count = batch_count.saturating_sub(1);
         if !required.is_empty() {
+            *batch_count = SPECULATED_BATCH_COUNT;
             for (task, result) in self.read_pool.run_required(required)? {
                 match result {
                     ReadResult::Listed(records) if records.is_empty() => {
@@ -138,6 +170,66 @@ impl RequestIndex {
     pub fn is_deferred(&self, (team_id, key_id, request_id): Request) -> bool {
         let term = self.hasher.compute_request_term(team_id, request_id);
         self.retry_reads.deferred.contains(&(term, key_id))
+    }
+
+    fn hash_lookups<Id: AsRef<str>>(
+        &self,
+        lookups: impl IntoIterator<Item = PlannedLookup<Id>>,
+    ) -> Vec<HashedLookup> {
+        let mut hashed = Vec::new();
+        // Unlike `collect`, `for_each` runs nested iterators as nested loops.
+        lookups.into_iter().for_each(|lookup| {
+            let PlannedLookup { team_id, key_id, request_id, is_deferrable } = lookup;
+            let term = self.hasher.compute_request_term(team_id, request_id.as_ref());
+            hashed.push(HashedLookup { request: (term, key_id), team_id, is_deferrable })
+        });
+        hashed
+    }
+
+    fn start_speculative_reads(&mut self, lookups: &[HashedLookup]) -> Result<()> {
+        self.update_view();
+        self.finish_speculative_reads(&[]);
+        let mut tasks = Vec::new();
+        for group in lookups.chunks(PROBE_GROUP_LEN) {
+            for (lookup, (probe, presence)) in group.iter().zip(self.probe_memory(group)) {
+                let running = &mut self.speculative_reads.running;
+                if presence == Presence::Absent {
+                    self.results.insert_absent(lookup.request, self.open_memtable.range.start);
+                } else if presence == Presence::Unknown
+                    && running.len() < MAX_SPECULATIVE_COUNT
+                    && running.insert(lookup.request)
+                {
+                    let (view, team_id) = (self.view.clone(), lookup.team_id);
+                    tasks.push(ReadTask { view, probe, team_id, needs_records: false });
+                }
+            }
+        }
+        if tasks.is_empty() {
+            return Ok(());
+        }
+        self.speculative_reads.remaining_batch_count = SPECULATED_BATCH_COUNT;
+        self.read_pool.start_speculative(tasks)
+    }
+
+    /// Caches the results of the finished speculative reads, and waits for those of `lookups`.
+    fn finish_speculative_reads(&mut self, lookups: &[HashedLookup]) {
+        let (running, mut awaited) = (&mut self.speculative_reads.running, lookups);
+        let mut needs_result = false;
+        while !running.is_empty() {
+            for (task, result) in self.read_pool.take_speculative(needs_result) {
+                running.remove(&task.get_key());
+                // The preparation repeats any other read, and handles its result.
+                if matches!(result, ReadResult::Listed(records) if records.is_empty())
+                    && task.view.content_version == self.view.content_version
+                {
+                    self.results.insert_absent(task.get_key(), task.view.get_indexed_len());
+                }
+            }
+            let Some(index) = awaited.iter().position(|it| running.contains(&it.request)) else {
+                return;
+            };
+            (awaited, needs_result) = (&awaited[index..], true);
+        }
     }
 
     /// Each loop does one step for all of `lookups`, so the CPU overlaps their cache misses.

@@ -1,7 +1,8 @@
 //! The threads that read the disk for lookups.
 //!
-//! *Required* reads go first, since the appender waits for them. The others are those of old retries,
-//! which can be answered later, and teams take turns at them.
+//! *Required* reads go first, since the appender waits for them. *Speculative* ones are those that a
+//! later batch will require. The *deferrable* ones are those of old retries, which can be answered later,
+//! and teams take turns at them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -39,11 +40,17 @@ struct Shared {
 
 #[derive(Default)]
 struct State {
-    required: VecDeque<ReadTask>,
-    finished_required: Vec<FinishedRead>,
+    required: ReadQueue,
+    speculative: ReadQueue,
     deferrable: TeamQueues<ReadTask>,
     finished_deferrable: Vec<FinishedRead>,
     is_stopping: bool,
+}
+
+#[derive(Default)]
+struct ReadQueue {
+    waiting: VecDeque<ReadTask>,
+    finished: Vec<FinishedRead>,
 }
 
 /// A round-robin queue.
@@ -77,14 +84,33 @@ impl ReadPool {
         }
         self.start_threads()?;
         let mut state = self.shared.state.lock();
-        state.required.extend(tasks);
+        state.required.waiting.extend(tasks);
         self.shared.wake_threads((task_count - 1) / MAX_GROUP_LEN);
-        while state.finished_required.len() < task_count {
-            if !self.shared.run_required_group(&mut state) {
+        while state.required.finished.len() < task_count {
+            if !self.shared.run_queued_group(&mut state, |state| &mut state.required) {
                 self.shared.task_finished.wait(&mut state);
             }
         }
-        Ok(std::mem::take(&mut state.finished_required))
+        Ok(std::mem::take(&mut state.required.finished))
+    }
+
+    pub fn start_speculative(&mut self, tasks: Vec<ReadTask>) -> Result<()> {
+        self.start_threads()?;
+        let group_count = tasks.len().div_ceil(MAX_GROUP_LEN);
+        self.shared.state.lock().speculative.waiting.extend(tasks);
+        self.shared.wake_threads(group_count);
+        Ok(())
+    }
+
+    /// Returns the finished speculative reads. With `needs_result` it runs or awaits one, which must exist.
+    pub fn take_speculative(&self, needs_result: bool) -> Vec<FinishedRead> {
+        let mut state = self.shared.state.lock();
+        while needs_result && state.speculative.finished.is_empty() {
+            if !self.shared.run_queued_group(&mut state, |state| &mut state.speculative) {
+                self.shared.task_finished.wait(&mut state);
+            }
+        }
+        std::mem::take(&mut state.speculative.finished)
     }
 
     pub fn start_deferrable(&mut self, tasks: Vec<ReadTask>) -> Result<()> {
@@ -120,18 +146,24 @@ impl ReadPool {
 
     fn start_threads(&mut self) -> Result<()> {
         while self.threads.len() < self.thread_count {
-            let shared = self.shared.clone();
-            self.threads.push(start_thread("archive-read", move || shared.run_thread())?);
+            // Otherwise a saturated disk would starve the retries.
+            let (shared, prefers_retries) = (self.shared.clone(), self.threads.is_empty());
+            let run_thread = move || shared.run_thread(prefers_retries);
+            self.threads.push(start_thread("archive-read", run_thread)?);
         }
         Ok(())
     }
 }
 
 impl Shared {
-    fn run_thread(&self) {
+    fn run_thread(&self, prefers_retries: bool) {
         let mut state = self.state.lock();
         while !state.is_stopping {
-            if !self.run_required_group(&mut state) && !self.run_deferrable_group(&mut state) {
+            let has_run = self.run_queued_group(&mut state, |state| &mut state.required)
+                || (prefers_retries && self.run_deferrable_group(&mut state))
+                || self.run_queued_group(&mut state, |state| &mut state.speculative)
+                || self.run_deferrable_group(&mut state);
+            if !has_run {
                 self.task_added.wait(&mut state);
             }
         }
@@ -142,12 +174,16 @@ impl Shared {
     }
 
     /// Returns false if no task waits.
-    fn run_required_group(&self, state: &mut MutexGuard<'_, State>) -> bool {
-        let count = state.required.len().min(MAX_GROUP_LEN);
+    fn run_queued_group(
+        &self,
+        state: &mut MutexGuard<'_, State>,
+        get_queue: fn(&mut State) -> &mut ReadQueue,
+    ) -> bool {
+        let count = get_queue(state).waiting.len().min(MAX_GROUP_LEN);
         if count > 0 {
-            let tasks = state.required.drain(..count).collect();
+            let tasks = get_queue(state).waiting.drain(..count).collect();
             let finished = MutexGuard::unlocked(state, || self.run_group(tasks));
-            state.finished_required.extend(finished);
+            get_queue(state).finished.extend(finished);
             self.task_finished.notify_one();
         }
         count > 0
