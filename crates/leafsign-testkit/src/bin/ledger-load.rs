@@ -10,7 +10,7 @@ use leafsign_bench::traffic::TrafficOptions;
 use leafsign_lms::{HashFamily, KeyParams};
 use leafsign_protocol::TokenHash;
 use leafsign_protocol::http::DEFAULT_PARAMS;
-use leafsign_testkit::stand_ins::{Demand, Fleet, StandInConfig, Statistics};
+use leafsign_testkit::stand_ins::{Demand, Fleet, SentBytes, StandInConfig, Statistics};
 use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
@@ -99,6 +99,12 @@ async fn main() -> Result<()> {
             }
         }
         print_row(&format!("{demand:?}"), &total, first_log_index, args.duration.get() as u64);
+        let SentBytes { requests, logins, trees } = total.sent_bytes;
+        let [requests, logins, trees] = [requests, logins, trees]
+            .map(|byte_count| byte_count as f64 / total.latencies_us.len() as f64);
+        println!(
+            "bytes sent per binding: {requests:.0} of requests, {logins:.0} of logins, {trees:.0} of trees"
+        );
     }
     let (binding_count, spent) = fleet.stop().await?;
     ensure!(

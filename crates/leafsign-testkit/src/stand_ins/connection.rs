@@ -19,7 +19,7 @@ use leafsign_transport::{Credentials, Link};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
 
-use super::StandInConfig;
+use super::{SentBytes, StandInConfig};
 
 pub const RESEND_TIMEOUT: Duration = Duration::from_millis(1500);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -31,6 +31,7 @@ pub struct Connection {
     pub job_capacity: u32,
     /// The highest that a replica has reported.
     pub cluster_version: u32,
+    pub sent_bytes: SentBytes,
     /// The start time for a new admin call, by the latest heartbeat reply.
     ledger_time_ms: u64,
     links: Vec<Link>,
@@ -80,6 +81,7 @@ impl Connection {
             },
             job_capacity: 0,
             cluster_version: 0,
+            sent_bytes: SentBytes::default(),
             ledger_time_ms: 0,
             links: ledgers.iter().enumerate().map(connect_link).collect(),
             frames,
@@ -105,10 +107,16 @@ impl Connection {
             self.operation_id = Some(operation_id);
         }
         if let Some(home) = self.find_home() {
+            let byte_count = match command {
+                SignerCommand::Sign { .. } => &mut self.sent_bytes.requests,
+                _ => &mut self.sent_bytes.logins,
+            };
             let submission = Submission { mark: self.evidence.mark, command };
             let (sequence, timeout_ms) = (self.counter, u32::MAX);
             let message = SignerMessage::Submit { sequence, timeout_ms, submission };
-            self.links[home].send(encode(&message), Priority::Log);
+            let frame = encode(&message);
+            *byte_count += frame.len() as u64;
+            self.links[home].send(frame, Priority::Log);
         }
         self.counter
     }
@@ -202,10 +210,9 @@ impl Connection {
                 if has_stored_leaves(params) { params.subtree_leaf_count() } else { 1 };
             let node_count = (job.subtree_count * nodes_per_subtree) as usize;
             let nodes = vec![0x5a; node_count * params.hash().output_len()].into();
-            self.links[slot].send(
-                encode(&SignerMessage::SubmitJob { job_id: job.job_id, nodes }),
-                Priority::Log,
-            );
+            let frame = encode(&SignerMessage::SubmitJob { job_id: job.job_id, nodes });
+            self.sent_bytes.trees += frame.len() as u64;
+            self.links[slot].send(frame, Priority::Log);
         }
     }
 

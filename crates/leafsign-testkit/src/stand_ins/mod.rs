@@ -64,10 +64,20 @@ pub struct Statistics {
     pub login_count: u64,
     /// Logins that were due, but were refused, unanswered or not sent.
     pub missed_login_count: u64,
+    pub sent_bytes: SentBytes,
     /// The highest log index seen so far.
     pub log_index: u64,
     /// Requests that were submitted again, by cause.
     pub resubmissions: BTreeMap<&'static str, u64>,
+}
+
+/// The bytes of the frames that stand-ins have sent, without heartbeats.
+#[derive(Clone, Copy, Default)]
+pub struct SentBytes {
+    pub requests: u64,
+    /// With the commands that open sessions.
+    pub logins: u64,
+    pub trees: u64,
 }
 
 pub struct Fleet {
@@ -205,10 +215,19 @@ impl Statistics {
         self.batch_count += other.batch_count;
         self.login_count += other.login_count;
         self.missed_login_count += other.missed_login_count;
+        self.sent_bytes.add_counts(other.sent_bytes);
         self.log_index = self.log_index.max(other.log_index);
         for (cause, count) in &other.resubmissions {
             *self.resubmissions.entry(cause).or_default() += count;
         }
+    }
+}
+
+impl SentBytes {
+    fn add_counts(&mut self, other: Self) {
+        self.requests += other.requests;
+        self.logins += other.logins;
+        self.trees += other.trees;
     }
 }
 
@@ -220,6 +239,7 @@ impl Default for Statistics {
             batch_count: 0,
             login_count: 0,
             missed_login_count: 0,
+            sent_bytes: SentBytes::default(),
             log_index: 0,
             resubmissions: BTreeMap::new(),
         }

@@ -11,7 +11,7 @@ use leafsign_protocol::http::ANY_HSS_KEY;
 use leafsign_protocol::limits::MAX_BATCH_COUNT;
 use leafsign_protocol::packing::PackedList;
 use leafsign_protocol::signer::{Outcome, SignRequest, SignResult, SignerCommand};
-use leafsign_protocol::{ExpectedKey, FencingToken, MessageDigest, Refusal, TokenHash};
+use leafsign_protocol::{ExpectedKey, FencingToken, MessageDigest, Refusal, RequestId, TokenHash};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Exp1;
@@ -208,7 +208,7 @@ impl StandIn {
         SignRequest {
             token_hash: job.token,
             key_name: self.shared.workload.key_names[*key].clone(),
-            request_id: chosen_id.map_or_else(|| digest.to_default_request_id().into(), Into::into),
+            request_id: chosen_id.map_or_else(|| RequestId::from_digest(digest), Into::into),
             message_digest: *digest,
             expected_key: self.expected_key,
             is_id_quoted: false,
@@ -266,6 +266,7 @@ impl StandIn {
         let log_index = self.connection.evidence.mark.map_or(0, |mark| mark.position.index);
         shared.statistics.log_index = shared.statistics.log_index.max(log_index);
         shared.statistics.batch_count += 1;
+        shared.statistics.sent_bytes.add_counts(std::mem::take(&mut self.connection.sent_bytes));
         self.logins.move_counts(&mut shared.statistics);
         Ok(())
     }
