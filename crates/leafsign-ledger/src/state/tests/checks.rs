@@ -148,6 +148,17 @@ fn refuses_a_second_leaf_for_a_bound_request_id() {
 }
 
 #[test]
+fn refuses_a_second_leaf_within_a_batch_that_was_prepared_as_new() {
+    let mut fixture = Fixture::with_lease(10);
+    let items =
+        [("a", 0), ("b", 1), ("a", 2)].map(|(id, leaf)| create_item(id, Verdict::Bind(leaf)));
+    assert!(fixture.state.prepare_lookups(items.iter(), &mut fixture.archive).unwrap());
+    assert!(fixture.state.is_known_new(&items[2], &mut Records::Archive(&mut fixture.archive)));
+    assert_eq!(fixture.sign(items.into()), [Ok(0), Ok(1), RESUBMIT]);
+    assert_eq!(fixture.sign_one("b", Verdict::Bind(3)), RESUBMIT);
+}
+
+#[test]
 fn refuses_a_binding_of_an_unknown_key_or_team() {
     let mut fixture = Fixture::with_lease(10);
     let item = create_item("a", Verdict::Bind(0));

@@ -125,6 +125,20 @@ fn binding_refers_to_no_context_of_an_earlier_segment() {
 }
 
 #[test]
+fn batch_refers_to_no_context_that_it_used_before_a_segment_ended() {
+    let mut fixture = create_fixture(5);
+    while let len @ 4000.. = CONTEXT_WINDOW_LEN - fixture.archive.len() {
+        let padding = vec![0; (len - 3000).min(1 << 20) as usize];
+        fixture.archive.append_blob(BlobKind::Leaves as u8, &padding).unwrap();
+    }
+    fixture
+        .sign((0..100).map(|leaf| create_request(leaf, ['a', 'b'][leaf as usize % 2])).collect());
+    let (offsets, _) = scan_archive(&fixture);
+    let windows = Vec::from_iter(offsets.iter().map(|offset| offset / CONTEXT_WINDOW_LEN));
+    assert_eq!(windows, [0, 0, 1, 1]);
+}
+
+#[test]
 fn new_token_gets_no_claims_of_a_removed_one_with_its_id() {
     let mut fixture = create_fixture(5);
     fixture.sign(vec![create_request(0, 'a')]);

@@ -418,3 +418,40 @@ proptest! {
         check_random_crashes(seed, |disk, len| open_partitioned(disk, &options, len));
     }
 }
+
+fn start_numbers(archive: &mut Archive, numbers: impl IntoIterator<Item = u64>) {
+    let lookups = numbers.into_iter().map(|number| {
+        let BindingRecord { team_id, key_id, request_id, .. } = create_binding(number, 0);
+        PlannedLookup { team_id, key_id, request_id, is_deferrable: false }
+    });
+    archive.start_lookups(lookups).unwrap();
+}
+
+#[test]
+fn speculative_reads_replace_those_of_the_preparation() {
+    let (disk, len) = create_partitioned_disk(0..COUNT / 4);
+    let (len, disk) = (find_full_runs_end(&disk, len), CountingDisk::new(&disk));
+    let mut archive = disk.open_archive(&create_small_options(0), len);
+    assert!(!archive.expects_reads());
+    start_numbers(&mut archive, 100_000..100_100);
+    assert!(archive.expects_reads());
+    // Without threads, the wait for the last read runs all of them.
+    let early_count = disk.count_reads(|| assert!(prepare_numbers(&mut archive, [100_099], false)));
+    let late_count =
+        disk.count_reads(|| assert!(prepare_numbers(&mut archive, 100_000..100_100, false)));
+    assert!(early_count > 80 && late_count < 20, "{early_count} and {late_count} reads");
+}
+
+#[test]
+fn speculative_read_hides_no_earlier_or_later_binding() {
+    let (disk, len) = create_partitioned_disk(0..COUNT / 4);
+    let mut archive = open_partitioned(&disk, &create_small_options(0), len).unwrap();
+    start_numbers(&mut archive, 0..COUNT);
+    fill_archive(&mut archive, COUNT / 4..COUNT / 2);
+    for number in (0..COUNT).rev() {
+        let expected = (number < COUNT / 2).then(|| create_binding(number, number));
+        let is_unbound = prepare_numbers(&mut archive, [number], false);
+        assert!(!is_unbound || expected.is_none(), "request {number} counts as unbound");
+        assert_eq!(find_number(&archive, number).unwrap(), expected);
+    }
+}
