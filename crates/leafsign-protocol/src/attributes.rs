@@ -46,6 +46,7 @@ impl Attributes {
     }
 
     /// Returns the postcard encoding.
+    #[inline]
     pub fn as_encoded(&self) -> &[u8] {
         &self.0
     }

@@ -77,8 +77,6 @@ define_identifiers! {
     /// A tree that signs messages: lower tree `tree_index`, or the only tree (0) of a one-level key.
     pub struct TreeId { pub key_id: KeyId, pub tree_index: u32 },
 
-    /// SHA-256 of a bearer token. Tokens are only ever looked up by this hash.
-    pub struct TokenHash(pub [u8; 32]),
 
     /// One accepted connection of a replica; not reused within its process.
     pub struct ConnectionId(pub u64),
@@ -112,7 +110,32 @@ impl Mark {
     }
 }
 
+/// SHA-256 of a bearer token. Tokens are only ever looked up by this hash.
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq, Serialize, Deserialize)]
+pub struct TokenHash(pub [u8; 32]);
+
+/// The order of the bytes. The derived comparison calls `memcmp` at each level of a tree of tokens.
+impl Ord for TokenHash {
+    #[inline]
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        let order = self.get_prefix().cmp(&other.get_prefix());
+        order.then_with(|| self.0.cmp(&other.0))
+    }
+}
+
+impl PartialOrd for TokenHash {
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
 impl TokenHash {
+    /// Returns the first 8 bytes. Unlike the credential ID, they are not public.
+    #[inline]
+    pub(crate) fn get_prefix(&self) -> u64 {
+        u64::from_be_bytes(*self.0.first_chunk().expect("a hash has 32 bytes"))
+    }
+
     /// Hashes the text of a bearer token.
     pub fn from_token(token: &str) -> Self {
         Self(Sha256::digest(token).into())

@@ -46,6 +46,20 @@ impl RequestFields<&RequestId, &Attributes> {
     }
 }
 
+/// Loads `requests` into the CPU's cache. A list that another core has written costs several misses per
+/// request, and they overlap only in a loop as short as this one.
+#[inline]
+pub fn preload_requests<'a>(
+    requests: impl Iterator<Item = RequestFields<&'a RequestId, &'a Attributes>>,
+) {
+    let load_ends = |bytes: &[u8]| bytes.first().unwrap_or(&0) ^ bytes.last().unwrap_or(&0);
+    std::hint::black_box(requests.fold(0, |sum, fields| {
+        sum ^ load_ends(fields.request_id.as_bytes())
+            ^ load_ends(&fields.message_digest.0)
+            ^ load_ends(fields.annotations.as_encoded())
+    }));
+}
+
 impl RequestFields<RequestId, Attributes> {
     /// Reverses [`RequestFields::pack`], and also returns its `flags`.
     #[inline]
@@ -75,7 +89,8 @@ impl RequestFields<RequestId, Attributes> {
 }
 
 impl SignRequest {
-    fn get_fields(&self) -> RequestFields<&RequestId, &Attributes> {
+    #[inline]
+    pub fn get_fields(&self) -> RequestFields<&RequestId, &Attributes> {
         let Self { ref request_id, is_id_quoted, message_digest, ref annotations, .. } = *self;
         RequestFields { request_id, is_id_quoted, message_digest, annotations }
     }
@@ -83,7 +98,7 @@ impl SignRequest {
 
 impl Packable for SignRequest {
     fn get_group_id(&self) -> u64 {
-        u64::from_le_bytes(*self.token_hash.0.first_chunk().expect("a hash has 32 bytes"))
+        self.token_hash.get_prefix()
     }
 
     fn get_text_len(&self) -> usize {
