@@ -12,10 +12,10 @@ use leafsign_protocol::{ConnectionId, Mark, Slot, TreeId, TreeLeafIndex};
 use parking_lot::Mutex;
 
 use super::Completion;
+use super::decoded_entries::DecodedEntries;
 use super::jobs::{
     Caller, CheckpointFile, Job, JobContext, JobOutput, JobQueueKind, StatusRecipient,
 };
-use super::lookahead::DecodedEntries;
 use super::snapshot::{AppliedSummary, KeyRates, Snapshot};
 use crate::consensus::Entry;
 use crate::disk::{CopyProgress, read_checkpoint, return_copied_segments};

@@ -14,6 +14,7 @@ mod certificate_hashing;
 mod checkpoints;
 mod computed_summaries;
 mod copies;
+mod decoded_entries;
 mod describe;
 mod describe_approvals;
 mod history;
@@ -37,13 +38,13 @@ use leafsign_protocol::Mark;
 
 pub use self::applier::{Applier, ApplyOutput, ApplyTask, Read};
 pub use self::apply_queue::ApplyQueue;
+pub use self::decoded_entries::DecodedEntry;
 pub use self::describe::AdminQuery;
 pub use self::jobs::{
     Caller, ExchangeResult, Job, JobContext, JobOutput, JobQueueKind, Metrics, StatusRecipient,
     TreeCursor, Waiter,
 };
 pub use self::log_writer::{LogTask, LogWriter};
-pub use self::lookahead::DecodedEntry;
 pub use self::prefix::{PrefixCheck, PrefixResult, PrefixTask};
 pub use self::public_keys::PublicKeyQuery;
 pub use self::snapshot::{AppliedSummary, PrefixSummary, Snapshot};
