@@ -30,7 +30,7 @@ struct Args {
     /// Bind that many requests instead, to check the synthetic history against a real one
     #[arg(long = "real")]
     is_real: bool,
-    /// Leave out the rows of the new ledger, except that at 12,000/s
+    /// Leave out the rows of the new ledger
     #[arg(long = "only-aged", action = clap::ArgAction::SetFalse)]
     measures_new_ledger: bool,
     #[arg(long, default_value_t = 64)]
@@ -51,8 +51,9 @@ struct Args {
 fn main() -> Result<()> {
     let args = Args::parse();
     leafsign_testkit::raise_open_file_limit();
-    let start_cluster = || {
-        let cluster = ClusterBuilder::new(&args.binary).signer_count(1).start();
+    let start_cluster = |ledger_toml| {
+        let cluster =
+            ClusterBuilder::new(&args.binary).signer_count(1).ledger_toml(ledger_toml).start();
         cluster.get_signer(0).kill();
         cluster
     };
@@ -60,10 +61,15 @@ fn main() -> Result<()> {
         "row                      bindings/s   p50 ms   p99 ms  applier µs  RSS MB  read MB/s"
     );
     if args.measures_new_ledger {
-        measure_rows(&start_cluster(), &args, "new")?;
+        measure_rows(&start_cluster(""), &args, "new")?;
     }
-    // The logins of the saturated rows would make the state so long that its checkpoints are rare.
-    let cluster = start_cluster();
+    // The ageing waits for checkpoints, whose interval grows with the state, and so with the logins.
+    let cluster = start_cluster("timing.checkpoint_interval_ms = 250");
+    // The restart after the ageing restores the default.
+    cluster
+        .ledgers
+        .iter()
+        .for_each(|node| node.edit_config([("timing", toml::Table::new().into())]));
     print!("{:24}", "before the ageing");
     measure_row(&cluster, &args, args.keys, Demand::Rate(RELEASE_DAY_RATE))?;
     for (node, len) in cluster.ledgers.iter().zip(args.max_filter_len.iter().cycle()) {
