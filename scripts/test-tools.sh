@@ -23,6 +23,7 @@ install_test_tools() {
     install_conda_packages "$tools/java" openjdk=25
     install_conda_packages "$database_tools/postgres" postgresql=18
     command -v pgbouncer >/dev/null || install_pgbouncer "$database_tools/pgbouncer"
+    command -v chromium >/dev/null || install_chromium
 }
 
 # Usage: install_conda_packages PREFIX PACKAGE...
@@ -43,6 +44,14 @@ unpack_debian_packages() (
     apt-get download --quiet --quiet "$@"
     for package in *.deb; do dpkg-deb --extract "$package" .; done
 )
+
+# It tests the approvers' page.
+install_chromium() {
+    [ "$(id -u)" = 0 ] && command -v apt-get >/dev/null ||
+        { echo "the tests need chromium; see docs/testing.md" >&2 && return 1; }
+    apt-get update --quiet --quiet
+    DEBIAN_FRONTEND=noninteractive apt-get install --quiet --quiet --no-install-recommends --no-upgrade chromium
+}
 
 # conda-forge has no PgBouncer.
 install_pgbouncer() {

@@ -83,10 +83,16 @@ async fn serve(
     let data_dir = config.data_dir.display();
     tracing::info!(name = config.name, listen = config.listen, %data_dir, "signer started");
     let api = Arc::new(Api::new(&config, engine.clone(), metrics));
+    let logged_api = api.clone();
+    tokio::spawn({
+        let (api, engine) = (api.clone(), engine.clone());
+        async move { api.refusal_log.write_lines(&engine).await }
+    });
     let server =
         serve_connections(listener, credentials, config.get_max_connections(), api, termination);
     // On this thread, each new connection would cost two wake-ups.
     tokio::spawn(server).await.expect("the accept loop does not panic");
+    logged_api.refusal_log.write_last_lines();
 
     if tokio::time::timeout(CLOSE_TIMEOUT, engine.close_session()).await.is_err() {
         tracing::warn!("the ledger did not confirm the end of the session");

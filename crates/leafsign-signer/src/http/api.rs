@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use super::budgets::BodyBudgets;
 use super::id_tokens::IssuerKeys;
+use super::refusal_log::RefusalLog;
 use crate::SignerConfig;
 use crate::engine::Engine;
 use crate::metrics::Metrics;
@@ -21,6 +22,7 @@ pub(crate) struct Api {
     pub(super) one_level_keys: Mutex<HashSet<String>>,
     pub(super) issuer_keys: IssuerKeys,
     pub(super) is_draining: AtomicBool,
+    pub refusal_log: RefusalLog,
 }
 
 impl Api {
@@ -32,6 +34,7 @@ impl Api {
             one_level_keys: Mutex::default(),
             issuer_keys: IssuerKeys::new(config.oidc_ca_file.clone()),
             is_draining: AtomicBool::new(false),
+            refusal_log: RefusalLog::default(),
         }
     }
 }

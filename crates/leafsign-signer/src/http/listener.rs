@@ -52,7 +52,7 @@ struct Listener {
     max_connection_count: usize,
     thread_count: usize,
     /// Its unit is handshakes. Each socket has its deadline.
-    stage: Stage<IpAddr, (Socket, Duration)>,
+    stage: Stage<IpAddr, (Socket, IpAddr, Duration)>,
     next_shed_at: Duration,
     is_backlog_short: bool,
     started_at: Instant,
@@ -198,7 +198,7 @@ impl Listener {
             self.server.api.metrics.count_connection();
             if !self.is_queue_full() && self.stage.admit_item(now, host) {
                 let deadline = now + HANDSHAKE_DEADLINE;
-                self.stage.push_group(host, deadline, 1, [(socket, deadline)]);
+                self.stage.push_group(host, deadline, 1, [(socket, host, deadline)]);
             } else {
                 self.server.api.metrics.count_refused_connections(1);
             }
@@ -221,7 +221,7 @@ impl Listener {
             return;
         }
         self.next_shed_at = now + HEARTBEAT_INTERVAL;
-        let sockets = self.stage.shed_items(now, |&(_, deadline)| now >= deadline);
+        let sockets = self.stage.shed_items(now, |&(.., deadline)| now >= deadline);
         self.server.api.metrics.count_refused_connections(sockets.len());
     }
 
@@ -254,11 +254,12 @@ impl Listener {
     }
 
     fn start_connection(&mut self, now: Duration) {
-        let (socket, _) = self.stage.queue.pop_item(now, |_| true).expect("a socket is queued");
+        let (socket, host, _) =
+            self.stage.queue.pop_item(now, |_| true).expect("a socket is queued");
         let Ok(socket) = socket.register() else { return };
         self.connection_count += 1;
         let connection =
-            Connection::new(self.server.clone(), self.connection_count, self.memory.clone());
+            Connection::new(self.server.clone(), self.connection_count, host, self.memory.clone());
         let connection = Arc::new(connection);
         // Each future that wraps an unboxed one holds it twice, and copies it.
         let mut serve = Box::pin(self.acceptor.serve_socket(connection.clone(), socket));

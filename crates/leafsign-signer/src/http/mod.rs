@@ -21,6 +21,7 @@ mod openapi;
 mod own_token;
 mod pages;
 mod problem;
+mod refusal_log;
 mod refusals;
 mod registry;
 mod requests;
@@ -28,6 +29,7 @@ mod router;
 mod shedding;
 mod signatures;
 mod teams;
+mod ui;
 
 pub(crate) use api::Api;
 pub(crate) use listener::{bind_https_listener, serve_connections};

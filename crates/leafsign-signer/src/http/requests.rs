@@ -1,5 +1,6 @@
 //! What happens to every request of a connection, in either version of HTTP.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -9,6 +10,7 @@ use axum::body::Body;
 use axum::http::header::{CONNECTION, CONTENT_LENGTH, EXPECT};
 use axum::http::{HeaderValue, Method, Request, Response, Version};
 use axum::response::IntoResponse;
+use compact_str::CompactString;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use http_body_util::BodyExt;
@@ -24,6 +26,7 @@ use super::extract::Caller;
 use super::headers::{classify_path, find_bearer_token};
 use super::linger::{LingeringBody, RequestBody};
 use super::problem::{ApiError, REFUSAL_DELAY};
+use super::refusal_log::RequestSummary;
 use super::router::create_router;
 use super::shedding::Admission;
 use super::signatures::{SignCall, SignatureFormat};
@@ -48,6 +51,7 @@ pub(super) struct Server {
 pub(super) struct Connection {
     pub account: Arc<Account>,
     pub server: Arc<Server>,
+    peer_address: IpAddr,
     /// The start of the connection or of its latest request, in microseconds since `started_at`.
     active_at_us: AtomicU64,
     has_had_request: AtomicBool,
@@ -76,11 +80,17 @@ impl Server {
 }
 
 impl Connection {
-    pub fn new(server: Arc<Server>, number: u64, memory: Arc<TotalMemory>) -> Self {
+    pub fn new(
+        server: Arc<Server>,
+        number: u64,
+        peer_address: IpAddr,
+        memory: Arc<TotalMemory>,
+    ) -> Self {
         Self {
             account: Arc::new(Account::new(number, memory)),
             active_at_us: AtomicU64::new(server.started_at.elapsed().as_micros() as u64),
             server,
+            peer_address,
             has_had_request: AtomicBool::new(false),
             is_authenticated: AtomicBool::new(false),
         }
@@ -135,7 +145,8 @@ impl Connection {
             false => server.refuse_after_delay(),
         };
         async move {
-            let response = response.await;
+            let mut response = response.await;
+            server.api.refusal_log.record_response(self.peer_address, &mut response);
             let error = response.extensions().get::<ErrorCode>().copied();
             let mut response = buffer_response(response, charge);
             if !response.status().is_success() {
@@ -155,29 +166,30 @@ impl Connection {
     /// A plain request for one signature skips the router, which would double its cost in HTTP.
     fn route_request(&self, mut request: Request<Body>) -> BoxFuture<'static, Response<Body>> {
         let Some(key_name) = find_plain_sign_key(&request) else {
+            let summary = RequestSummary::from_request(&request);
             request.extensions_mut().insert(self.account.clone());
-            return self
-                .server
-                .router
-                .clone()
-                .call(request)
-                .map(IntoResponse::into_response)
+            let response = self.server.router.clone().call(request);
+            return response
+                .map(|it| RequestSummary::attach(it.into_response(), || summary))
                 .boxed();
         };
-        let call = Caller::new(
-            &self.server.api,
-            self.account.clone(),
-            request.version(),
-            request.headers(),
-        )
-        .and_then(|caller| {
-            SignCall::new(caller, key_name, SignatureFormat::Hss, request.headers())
-        });
+        let (api, headers) = (&self.server.api, request.headers());
+        let call =
+            Caller::new(api, self.account.clone(), request.version(), headers).and_then(|caller| {
+                let token_hash = caller.token_hash;
+                Ok((SignCall::new(caller, key_name, SignatureFormat::Hss, headers)?, token_hash))
+            });
         match call {
-            Ok(call) => {
-                call.sign_body(request.into_body()).map(IntoResponse::into_response).boxed()
+            Ok((call, token_hash)) => {
+                let key_name = CompactString::from(key_name);
+                let summarize = move || RequestSummary::from_sign_call(token_hash, &key_name);
+                let response = call.sign_body(request.into_body());
+                response.map(|it| RequestSummary::attach(it.into_response(), summarize)).boxed()
             }
-            Err(error) => std::future::ready(error.into_response()).boxed(),
+            Err(error) => {
+                let summarize = || RequestSummary::from_request(&request);
+                std::future::ready(RequestSummary::attach(error.into_response(), summarize)).boxed()
+            }
         }
     }
 }

@@ -19,7 +19,7 @@ use utoipa_axum::routes;
 
 use super::api::Api;
 use super::problem::{ApiError, ApiResult};
-use super::{approvals, keys, login, openapi, own_token, signatures, teams};
+use super::{approvals, keys, login, openapi, own_token, signatures, teams, ui};
 use crate::core::{Core, create_unavailable_problem};
 
 #[derive(OpenApi)]
@@ -49,6 +49,7 @@ pub(super) fn create_router(api: Arc<Api>) -> Router {
     let get_document = async move || ([(CONTENT_TYPE, "application/json")], document);
     router
         .route("/openapi.json", get(get_document))
+        .merge(ui::create_routes())
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)
         .with_state(api)

@@ -37,6 +37,7 @@ use super::headers::{
 use super::keys::fetch_key;
 use super::openapi::Binary;
 use super::problem::{ApiError, ApiResult, REFUSAL_DELAY, create_invalid_request_error};
+use super::refusal_log::BatchRefusals;
 use crate::core::{create_overload_problem, create_unavailable_problem};
 use crate::engine::{Message, PendingSignature};
 use crate::jobs::Signature;
@@ -233,13 +234,16 @@ async fn sign_batch(
     let results = Vec::from_iter(checks.into_iter().map(|check| {
         check.and_then(|()| signatures.next().expect("each valid item has a result"))
     }));
+    let refusals = results.iter().filter_map(|result| Some(result.as_ref().err()?.0.code));
+    let refusals = Extension(BatchRefusals::from_codes(refusals));
     let is_binary = accepts_type(&head.headers, BATCH_REPLY_TYPE);
     let encode_reply = if is_binary { encode_binary_reply } else { encode_json_reply };
     let reply = caller.run_closure(signed_len, move || encode_reply(results)).await;
     reservation.grow_to(reply.capacity() as u64)?;
     let content_type = if is_binary { BATCH_REPLY_TYPE } else { "application/json" };
     // The connection holds the reservation until the client has read the reply.
-    Ok(([(CONTENT_TYPE, content_type)], Extension(Arc::new(reservation)), reply).into_response())
+    Ok(([(CONTENT_TYPE, content_type)], Extension(Arc::new(reservation)), refusals, reply)
+        .into_response())
 }
 
 /// Counts the field `message` in the start of `body`, and extrapolates that to the rest.
