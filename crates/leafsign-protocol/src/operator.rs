@@ -115,6 +115,8 @@ pub enum OperatorRequest {
     ChangeReplicas(crate::ReplicaChange),
     /// Makes the node read its key-encryption keys again; answered with `Done` by the node itself.
     ReloadKeyEncryptionKey,
+    /// An encoded `leafsign_storage::HistoryRequest`; answered with `Chunk`. From cluster version 5 on.
+    ReadHistory(Bytes),
 }
 
 /// The requests that a certificate may send.
@@ -139,7 +141,11 @@ impl OperatorRights {
             (Self::All, _) | (_, GetStatus) => None,
             (
                 Self::Backup,
-                GetCheckpoint { .. } | ReadArchive { .. } | ReadChunk(_) | RecordBackup { .. },
+                GetCheckpoint { .. }
+                | ReadArchive { .. }
+                | ReadChunk(_)
+                | ReadHistory(_)
+                | RecordBackup { .. },
             ) => None,
             (Self::Unseal, RecoverNothingLost { .. }) if !needs_migration => None,
             (Self::Backup, _) => {

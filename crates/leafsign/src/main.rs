@@ -10,6 +10,7 @@
 extern crate leafsign_cli;
 
 #[cfg(feature = "server")]
+mod backup_location;
 mod commands;
 #[cfg(feature = "server")]
 mod deployment;

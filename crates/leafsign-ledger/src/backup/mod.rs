@@ -4,6 +4,8 @@
 //! Generations share pieces. Seeds are only wrapped. docs/storage.md describes the format.
 
 mod checkpoint;
+mod history;
+mod index;
 mod keys;
 mod manifest;
 mod pages;
@@ -26,6 +28,8 @@ use leafsign_protocol::operator::Checkpoint;
 use leafsign_protocol::{Appended, Mark};
 
 use self::checkpoint::{decode_checkpoint, encode_checkpoint};
+pub use self::history::attach_backup;
+pub use self::index::IndexCopy;
 use self::manifest::PrefixComparison;
 use self::manifest::{
     CHECKPOINT_PREFIX, MANIFEST_PREFIX, compute_hash, format_listing_start, is_own_name,
@@ -193,6 +197,12 @@ impl Backup {
             ))),
             None => Ok(()),
         }
+    }
+
+    /// Makes segments as short as those of a simulated archive.
+    #[cfg(feature = "simulation")]
+    pub fn set_segment_len(&mut self, segment_len: u64) {
+        self.segment_len = segment_len;
     }
 
     /// Returns the generations whose manifests are intact, oldest first.

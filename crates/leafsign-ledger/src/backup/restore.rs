@@ -114,6 +114,36 @@ impl Backup {
         target: Arc<dyn FileSystem>,
         options: &StorageOptions,
     ) -> Result<()> {
+        self.fill_directory(generation, target, options, |_, archive| {
+            self.read_records(generation, |records, offset| {
+                archive.append_raw(records).map_err(|error| {
+                    // Name the damaged record's offset in the archive, not in `records`.
+                    parse_records_at(records, offset).find_map(Result::err).unwrap_or(error)
+                })
+            })
+        })
+    }
+
+    /// Like [`Self::restore_into`], but copies only the last segment. The replica fetches the others from
+    /// this backup at `location`. [`Self::find_background_obstacle`] must have found none.
+    pub fn restore_in_background(
+        &self,
+        (generation, location): (&Generation, &str),
+        target: Arc<dyn FileSystem>,
+        options: &StorageOptions,
+    ) -> Result<()> {
+        self.fill_directory(generation, target, options, |checkpoint, archive| {
+            self.start_partial_archive((generation, checkpoint), archive, location)
+        })
+    }
+
+    fn fill_directory(
+        &self,
+        generation: &Generation,
+        target: Arc<dyn FileSystem>,
+        options: &StorageOptions,
+        fill_archive: impl FnOnce(&Checkpoint, &mut Archive) -> Result<()>,
+    ) -> Result<()> {
         let mut names = target.list_files()?;
         let is_interrupted = names.extract_if(.., |name| name == RESTORE_MARKER).count() > 0;
         // A replica that has run here has left other files, and its data must stay.
@@ -126,12 +156,7 @@ impl Backup {
             target.sync_directory()?;
             let checkpoint = self.read_checkpoint(generation)?;
             let mut archive = Archive::open(target.clone(), options, 0)?;
-            self.read_records(generation, |records, offset| {
-                archive.append_raw(records).map_err(|error| {
-                    // Name the damaged record's offset in the archive, not in `records`.
-                    parse_records_at(records, offset).find_map(Result::err).unwrap_or(error)
-                })
-            })?;
+            fill_archive(&checkpoint, &mut archive)?;
             archive.create_sync_job()?.run()?;
             archive.wait_for_indexes()?;
             write_checkpoint(&*target, Some(&checkpoint))?;

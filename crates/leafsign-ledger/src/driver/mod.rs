@@ -20,6 +20,7 @@ use self::event_loop::{EventLoop, MetricsRequests, read_now};
 use self::inputs::InputSender;
 use self::stores::StoreClients;
 use self::workers::Workers;
+use crate::backup::{self, BackupStore};
 use crate::disk::{self, Disk};
 use crate::replica::{Input, Replica};
 use crate::storage::FileSystem;
@@ -42,6 +43,9 @@ pub trait Host: Send + Sync + 'static {
 
     /// Refuses the certificates that the log has revoked, without blocking.
     fn refuse_certificates(&self, logged: &Arc<[RevokedCertificates]>);
+
+    /// Opens the backup at the `location` that `cluster restore --in-background` was given, for reading.
+    fn open_backup(&self, location: &str) -> Result<Arc<dyn BackupStore>, String>;
 
     /// Keeps a link to each of `replicas`, without blocking.
     fn connect_replicas(&self, replicas: &ReplicaSet);
@@ -70,6 +74,8 @@ impl Driver {
         host.fill_random(&mut config.storage.hash_seed);
         let Disk { metadata, state, archive, log_files, log } =
             Disk::open(&file_system, &config.storage, config.max_cluster_version)?;
+        let backup_host = host.clone();
+        backup::attach_backup(&archive, move |location| backup_host.open_backup(location))?;
         let random_source = host.clone();
         let applier =
             Applier::new(&config, file_system.clone(), (state, archive, 0), move |output| {

@@ -317,6 +317,9 @@ impl Replica {
                 self.handle_prefix_step(generation, *result, installed, actions)
             }
             JobOutput::Exchanged(result) => self.handle_exchanged(result, actions),
+            JobOutput::BackupRead { sequence, bytes } => {
+                self.history_copy.handle_reply(self.now.monotonic, sequence, bytes)
+            }
             JobOutput::Metrics(metrics) => actions.push(Action::Metrics(metrics)),
         }
     }

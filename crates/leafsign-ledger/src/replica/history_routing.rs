@@ -11,6 +11,9 @@ use super::{Action, Replica};
 use crate::storage::{FetchLimits, HistoryRequest};
 use crate::work::{ApplyTask, Caller, ExchangeResult, Job, Read, Task};
 
+/// About the time in which a bucket returns one segment.
+const BACKUP_READ_DELAY: Duration = Duration::from_millis(500);
+
 impl Replica {
     /// Returns whether this replica lacks old records, or still uses another replica's index.
     pub(super) fn is_partial(&self) -> bool {
@@ -81,23 +84,34 @@ impl Replica {
         }
     }
 
-    /// Returns the full copies that answer. Without any, a partial peer may have the bytes, or fetch them.
+    /// Returns the full copies that answer, and this replica's own slot for a restore's backup. Without
+    /// any of those, a partial peer may have the bytes, or fetch them.
     fn list_history_sources(&self) -> Vec<HistorySource> {
         let slots = self.peers.list_repair_sources(self.now.monotonic).into_iter();
         let peers = slots.filter_map(|slot| self.peers.find_peer(slot));
         let mut peers = Vec::from_iter(peers.filter(|peer| peer.get_status().applied.is_some()));
-        if peers.iter().any(|peer| !peer.is_partial()) {
+        let has_backup = self.history_copy.find_copy().is_some_and(|copy| copy.has_backup);
+        if has_backup || peers.iter().any(|peer| !peer.is_partial()) {
             peers.retain(|peer| !peer.is_partial());
         }
-        Vec::from_iter(peers.into_iter().map(|peer| HistorySource {
+        let sources = peers.into_iter().map(|peer| HistorySource {
             slot: peer.get_slot(),
             round_trip: Duration::from_micros(peer.round_trip_us.unwrap_or(0)),
-        }))
+        });
+        let backup = HistorySource { slot: self.config.slot, round_trip: BACKUP_READ_DELAY };
+        has_backup.then_some(backup).into_iter().chain(sources).collect()
     }
 
     fn route_history_events(&mut self, events: Vec<HistoryEvent>, actions: &mut Vec<Action>) {
         for event in events {
             match event {
+                HistoryEvent::Request { source, sequence, request }
+                    if source == self.config.slot =>
+                {
+                    if !self.start_job(Job::read_backup(sequence, request), actions) {
+                        self.history_copy.handle_reply(self.now.monotonic, sequence, None);
+                    }
+                }
                 HistoryEvent::Request { source, sequence, request } => {
                     let message = PeerMessage::HistoryRequest { sequence, request };
                     self.send_to_peer(source, Priority::Log, message, actions)

@@ -7,7 +7,7 @@ use leafsign_protocol::operator::{
     OperatorReply, OperatorReplyFrame, OperatorRequest,
 };
 use leafsign_protocol::signer::Readiness;
-use leafsign_protocol::{Address, Appended, Epoch, Priority, RELEASE, encode};
+use leafsign_protocol::{Address, Appended, Epoch, Priority, RELEASE, decode, encode};
 
 use super::leader::{REMOVED_STORES_LOST, REVOKED_CERTIFICATE, UNFINISHED_UPGRADE};
 use super::marks::MarkLookupResult;
@@ -88,6 +88,10 @@ impl Replica {
                     )
             }
             _ if is_peer => false,
+            OperatorRequest::ReadHistory(bytes) => {
+                self.summary.header.has_version_5()
+                    && decode(&bytes).is_ok_and(|it| self.read_history(caller, it, actions))
+            }
             OperatorRequest::GetStatus => {
                 return self.describe_status(StatusRecipient::Operator(caller), actions);
             }

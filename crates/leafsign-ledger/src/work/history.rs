@@ -28,7 +28,8 @@ impl Applier {
             return Ok(Completion::Replaced(self.get_summary()));
         }
         tracing::info!(len = checkpoint.archive_len, "voting before the history has arrived");
-        self.archive.start_partial_copy(checkpoint.mark, checkpoint.archive_len, last_segment)?;
+        let end = (checkpoint.mark, checkpoint.archive_len);
+        self.archive.start_partial_copy(end, last_segment, None)?;
         self.replace_state(Some(checkpoint))
     }
 
@@ -75,6 +76,14 @@ impl Applier {
 }
 
 impl Job {
+    /// Answers this replica's own request `sequence` from the backup that it was restored from.
+    pub fn read_backup(sequence: u64, request: HistoryRequest) -> Self {
+        Self::new(JobQueueKind::Export, move |context| {
+            let bytes = context.get_archive().read_backup(&request).ok().map(Into::into);
+            Ok(JobOutput::BackupRead { sequence, bytes })
+        })
+    }
+
     /// Stores `results`, and returns the next requests within `limits`.
     pub fn exchange_fetches(
         generation: u64,

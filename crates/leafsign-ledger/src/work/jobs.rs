@@ -171,6 +171,11 @@ pub enum JobOutput {
         result: Result<OperatorReply, OperatorError>,
     },
     Exchanged(ExchangeResult),
+    /// `bytes` is `None` after a failure.
+    BackupRead {
+        sequence: u64,
+        bytes: Option<Bytes>,
+    },
     Metrics(Box<Metrics>),
     FreeSpace {
         free_bytes: u64,

@@ -9,7 +9,7 @@
 //! | `world`, `step` | the machines; advances time, and moves packets between them |
 //! | `replica`, `workers`, `signer`, `store`, `network`, `clock` | the machines and their links |
 //! | `call`, `workload`, `client_state`, `operator_state`, `fault_kinds`, `snapshot` | the other state that `World` holds |
-//! | `client`, `operator`, `store_operator`, `generations` | what the retrying client and the operator do |
+//! | `client`, `operator`, `store_operator`, `generations`, `background_restores` | what the retrying client and the operator do |
 //! | `members` | additions and removals of replicas |
 //! | `latency` | regions, and the latency of requests in simulated time |
 //! | `faults`, `copies`, `prefix`, `schedule` | each fault, and the random choice among them |
@@ -17,6 +17,7 @@
 //! | `runner`, `report` | runs many seeds, and sums their results |
 
 mod approvals;
+mod background_restores;
 mod call;
 mod checker;
 mod client;

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
+use leafsign_ledger::backup::{DirectoryStore, attach_backup};
 use leafsign_ledger::consensus::Entry;
 use leafsign_ledger::disk::{Disk, mark_damaged};
 use leafsign_ledger::replica::{Action, Input, Now, Replica};
 use leafsign_ledger::reservations::{StoreRequest, StoreResponse};
-use leafsign_ledger::storage::{FileSystem, MemoryFileSystem};
+use leafsign_ledger::storage::{Archive, FileSystem, MemoryFileSystem};
 use leafsign_ledger::work::{ApplyTask, LogTask, Task};
 use leafsign_ledger::{ReplicaConfig, ReplicaError};
 use leafsign_protocol::operator::ReplicaStatus;
@@ -39,6 +40,8 @@ pub struct ReplicaMachine {
     /// The last polled status, unless a fault has made it obsolete.
     pub status: Option<ReplicaStatus>,
     pub process: Option<Process>,
+    /// The directory that its next process can read, after a restore in the background.
+    pub backup: Option<MemoryFileSystem>,
 }
 
 /// What the simulation did to a machine. The checks rely on it.
@@ -117,6 +120,7 @@ impl ReplicaMachine {
             truth: ReplicaTruth { may_be_ineligible: true, ..ReplicaTruth::default() },
             status: None,
             process: None,
+            backup: None,
         }
     }
 
@@ -132,6 +136,7 @@ impl ReplicaMachine {
         let disk: Arc<dyn FileSystem> = Arc::new(self.disk.clone());
         let Disk { metadata, state, archive, log_files, log } =
             Disk::open(&disk, &config.storage, config.max_cluster_version)?;
+        self.attach_backup(&archive)?;
         let workers = Workers::new(
             &config,
             disk,
@@ -157,6 +162,14 @@ impl ReplicaMachine {
         };
         self.process = Some(Process { id: rng.u64(..), memory, workers, rng });
         Ok(())
+    }
+
+    fn attach_backup(&self, archive: &Archive) -> Result<(), ReplicaError> {
+        let directory = self.backup.clone();
+        attach_backup(archive, move |_| {
+            let directory = directory.clone().ok_or("this machine has no backup")?;
+            Ok(Arc::new(DirectoryStore(Arc::new(directory))))
+        })
     }
 
     /// The disk must be the copy that was taken with `image`.

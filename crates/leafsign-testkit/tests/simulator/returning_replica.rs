@@ -1,6 +1,7 @@
 //! A replica that may have been rolled back with its store counts only once it has caught up (H9 to H11).
 
 mod catch_ups;
+mod partial_copies;
 
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, Property, Settings, World, run_seed};

@@ -16,6 +16,7 @@ use leafsign_protocol::signer::Readiness;
 use leafsign_transport::{Credentials, Role};
 
 use crate::GlobalOptions;
+use crate::backup_location::BackupLocation;
 use crate::node::{LedgerConfig, LoadedKeys, SystemHost, prepare_node, render_metrics};
 
 /// A replica that cannot hand over and stop within this time exits anyway, which is as safe as a crash.
@@ -67,8 +68,9 @@ async fn run_replica(config: &LedgerConfig, config_path: &Path) -> anyhow::Resul
     let file_system = OsFileSystem::open(&config.data_dir).with_context(name_data_dir)?;
     let reloaded_keys = keys.clone();
     let reload_keys = move || reload_keys(reloaded_keys.clone()).boxed();
-    let host =
-        SystemHost::start(config, &credentials, Box::new(reload_keys)).context("field `listen`");
+    let open_backup = |location: &str| BackupLocation::parse(location.as_ref())?.open_store();
+    let host = SystemHost::start(config, &credentials, Box::new(reload_keys), open_backup)
+        .context("field `listen`");
     let host = Arc::new(host.with_context(name_file)?);
     let replica = match Driver::start(replica_config, host.clone(), Arc::new(file_system)) {
         Err(error @ ReplicaError::InvalidConfig(_)) => Err(error).with_context(name_file),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
+use leafsign_ledger::backup::BackupStore;
 use leafsign_ledger::{Driver, Host};
 use leafsign_process::SystemClock;
 use leafsign_protocol::operator::{
@@ -19,6 +20,8 @@ use super::LedgerConfig;
 
 /// Reads the key-encryption keys again, or returns why it cannot.
 pub type KeyReloader = Box<dyn Fn() -> BoxFuture<'static, Result<(), String>> + Send + Sync>;
+/// Opens a backup for reading, by its directory or URL. It runs within the runtime.
+pub type BackupOpener = fn(&str) -> anyhow::Result<Arc<dyn BackupStore>>;
 
 /// Frames to a replica use this node's own links to it, and frames from it arrive at the server.
 pub struct SystemHost {
@@ -28,6 +31,8 @@ pub struct SystemHost {
     pub links: ReplicaLinks,
     recipients: Arc<OnceLock<(Driver, Weak<SystemHost>)>>,
     reload_keys: KeyReloader,
+    open_backup: BackupOpener,
+    runtime: tokio::runtime::Handle,
 }
 
 impl SystemHost {
@@ -36,6 +41,7 @@ impl SystemHost {
         config: &LedgerConfig,
         credentials: &Arc<Credentials>,
         reload_keys: KeyReloader,
+        open_backup: BackupOpener,
     ) -> std::io::Result<Self> {
         let recipients = Arc::new(OnceLock::<(Driver, Weak<Self>)>::new());
         let receiver = recipients.clone();
@@ -72,6 +78,8 @@ impl SystemHost {
             links: ReplicaLinks::new(&config.ledgers, Some(config.slot), connect),
             recipients,
             reload_keys,
+            open_backup,
+            runtime: tokio::runtime::Handle::current(),
         })
     }
 
@@ -127,6 +135,11 @@ impl SystemHost {
 }
 
 impl Host for SystemHost {
+    fn open_backup(&self, location: &str) -> Result<Arc<dyn BackupStore>, String> {
+        let _guard = self.runtime.enter();
+        (self.open_backup)(location).map_err(|error| format!("{error:#}"))
+    }
+
     fn get_wall_time_ms(&self) -> u64 {
         SystemClock.get_wall_time_ms()
     }

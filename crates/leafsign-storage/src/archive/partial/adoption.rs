@@ -4,12 +4,14 @@
 //! listing once that source has merged a file that is still remote, or has failed.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use bytes::Bytes;
 use leafsign_protocol::{Mark, Slot};
 
 use crate::archive::index::RequestIndex;
 use crate::archive::remote::file::list_outline_ranges;
-use crate::archive::remote::request::IndexListing;
+use crate::archive::remote::request::{IndexListing, ReadBackup};
 use crate::archive::remote::{Manifest, RemoteFiles, Replacement, StagedIndex, State};
 use crate::error::ensure_argument;
 use crate::{Archive, File, Result};
@@ -22,9 +24,15 @@ impl Archive {
 
     /// Gives this empty archive the `len` bytes of the history that has `mark`. Only their
     /// `last_segment` is at hand. Lookups fail with `NotFetched` until it has adopted an index.
+    /// A restore describes its source in `backup`, for [`Self::attach_backup`].
     ///
     /// If the archive is opened at length 0 again, this call has no effect.
-    pub fn start_partial_copy(&mut self, mark: Mark, len: u64, last_segment: &[u8]) -> Result<()> {
+    pub fn start_partial_copy(
+        &mut self,
+        (mark, len): (Mark, u64),
+        last_segment: &[u8],
+        backup: Option<Bytes>,
+    ) -> Result<()> {
         let segments = self.reader.catalog.segments.clone();
         let start = Self::locate_last_segment(len, segments.segment_len);
         ensure_argument!(self.is_empty(), "the archive already has {} bytes", self.len());
@@ -35,7 +43,8 @@ impl Archive {
         );
         self.index.get_mut().stop_workers();
         let segment_count = start / segments.segment_len;
-        let manifest = Manifest { mark, segment_count, index: None, has_replaced_files: false };
+        let manifest =
+            Manifest { mark, segment_count, index: None, backup, has_replaced_files: false };
         segments.remote.write_manifest(&manifest)?;
         *segments.remote.state.lock() = Some(State::new(manifest));
         segments.write_at(start, last_segment)?;
@@ -43,6 +52,17 @@ impl Archive {
         segments.set_flushed_len(len);
         self.reopen_index()?;
         self.request_missing_index();
+        Ok(())
+    }
+
+    /// Calls `open_backup` if this archive is a restore's partial copy, with that restore's description.
+    pub fn attach_backup(
+        &self,
+        open_backup: impl FnOnce(&[u8]) -> Result<Arc<ReadBackup>>,
+    ) -> Result<()> {
+        if let Some(state) = &mut *self.reader.catalog.segments.remote.state.lock() {
+            state.read_backup = state.manifest.backup.as_deref().map(open_backup).transpose()?;
+        }
         Ok(())
     }
 

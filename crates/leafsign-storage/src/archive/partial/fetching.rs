@@ -24,6 +24,8 @@ pub struct PartialCopy {
     pub missing_len: u64,
     /// The source whose index is adopted.
     pub index_source: Option<Slot>,
+    /// Whether [`ArchiveReader::read_backup`] has a backup to read.
+    pub has_backup: bool,
 }
 
 /// The bytes that [`ArchiveReader::take_fetches`] may request.
@@ -51,6 +53,7 @@ impl ArchiveReader {
         let missing_count: u64 = state.missing_segments.iter().map(|it| it.end - it.start).sum();
         Some(PartialCopy {
             missing_len: missing_count * remote.segment_len,
+            has_backup: state.read_backup.is_some(),
             index_source: state.manifest.index.as_ref().map(|(source, _)| *source),
         })
     }

@@ -7,7 +7,7 @@ use leafsign_protocol::encode;
 
 use crate::archive::index::{IndexView, RUN_HEADER_LEN, RunFile};
 use crate::archive::remote::file::LISTED_HEADER_LEN;
-use crate::archive::remote::request::{HistoryRequest, IndexListing, ListedFile};
+use crate::archive::remote::request::{HistoryRequest, IndexListing, ListedFile, RunEnd};
 use crate::error::ensure_argument;
 use crate::{ArchiveReader, Result, StorageError};
 
@@ -15,8 +15,37 @@ const _: () = assert!(RUN_HEADER_LEN <= LISTED_HEADER_LEN, "an outline includes 
 
 impl ArchiveReader {
     /// Returns the reply to `request`. The caller has checked that this history has the request's mark.
+    ///
+    /// A restore's partial copy passes its backup's index on, and the bytes that it lacks itself.
     pub fn read_history(&self, request: &HistoryRequest) -> Result<Vec<u8>> {
         ensure_argument!(request.has_valid_len(), "the length of {request:?} is out of range");
+        let has_backup = self.find_partial_copy().is_some_and(|copy| copy.has_backup);
+        if has_backup && matches!(request, HistoryRequest::Listing { .. }) {
+            return self.read_backup(request);
+        }
+        match self.read_own_files(request) {
+            Err(StorageError::NotFetched { .. } | StorageError::InvalidArgument(_))
+                if has_backup =>
+            {
+                self.read_backup(request)
+            }
+            result => result,
+        }
+    }
+
+    /// Returns the reply of the backup that this partial archive was restored from. A failure of the
+    /// backup is `InvalidArgument`, since it is none of this disk.
+    pub fn read_backup(&self, request: &HistoryRequest) -> Result<Vec<u8>> {
+        let state = self.catalog.segments.remote.state.lock();
+        let read_backup = state.as_ref().and_then(|state| state.read_backup.clone());
+        drop(state);
+        let result = read_backup.map(|read| read(request).map_err(|error| error.to_string()));
+        result
+            .unwrap_or(Err("the archive has no backup".into()))
+            .map_err(StorageError::InvalidArgument)
+    }
+
+    fn read_own_files(&self, request: &HistoryRequest) -> Result<Vec<u8>> {
         match request {
             HistoryRequest::Records { range: Range { start, end }, .. } => {
                 let flushed_len = self.get_flushed_len();
@@ -27,7 +56,10 @@ impl ArchiveReader {
                 if let Some(id) = suspect_id {
                     self.verify_index_file(*id)?;
                 }
-                Ok(encode(&self.list_index(*end)).into())
+                let listing = self.list_index(*end);
+                let has_index = listing.get_indexed_len() > 0 || self.find_partial_copy().is_none();
+                ensure_argument!(has_index, "this partial archive has no index yet");
+                Ok(encode(&listing).into())
             }
             HistoryRequest::IndexBytes(ranges) => {
                 let view = self.catalog.get_view();
@@ -43,13 +75,18 @@ impl ArchiveReader {
     }
 
     /// Lists the runs that end by `end`, and the partitions.
-    pub fn list_index(&self, end: u64) -> IndexListing {
+    fn list_index(&self, end: u64) -> IndexListing {
         let view = self.catalog.get_view();
+        let find_run_end = |id: u64| {
+            let coverage = view.runs.iter().find(|run| run.id == id)?.get_coverage();
+            Some(RunEnd { offset: coverage.range.end, last_record: coverage.last_record })
+        };
         let files = list_files(&view, end).map(|(id, file, outline_start)| ListedFile {
             name: file.name.clone(),
             id,
             len: file.get_len(),
             outline_start,
+            run_end: find_run_end(id),
         });
         let last_full = view.partitions.full_runs.last();
         IndexListing {

@@ -6,13 +6,14 @@ pub mod request;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use leafsign_protocol::{Mark, Slot, decode, encode};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use self::file::{Demands, FileId, MANIFEST_NAME, RemoteFile};
-use self::request::{HistoryRequest, IndexListing, ListedFile};
+use self::request::{HistoryRequest, IndexListing, ListedFile, ReadBackup};
 use super::segment_names::{self, FILE_HEADER_LEN};
 use crate::{
     File, FileSystem, Result, StorageError, get_final_name, read_document, write_document,
@@ -39,6 +40,8 @@ pub struct Manifest {
     pub segment_count: u64,
     /// The adopted index and its source. A file of it is remote until its fetched bytes are removed.
     pub index: Option<(Slot, IndexListing)>,
+    /// How a restore finds its backup again. It is opaque here.
+    pub backup: Option<Bytes>,
     /// Whether index files of another hash key may still exist.
     pub has_replaced_files: bool,
 }
@@ -51,6 +54,7 @@ pub struct State {
     /// By ID.
     pub index_files: BTreeMap<u64, Arc<RemoteFile>>,
     pub replacement: Option<Replacement>,
+    pub read_backup: Option<Arc<ReadBackup>>,
 }
 
 /// The steps toward another index.
@@ -212,6 +216,7 @@ impl State {
             segments: BTreeMap::new(),
             index_files: BTreeMap::new(),
             replacement: None,
+            read_backup: None,
         }
     }
 

@@ -19,6 +19,9 @@ pub enum HistoryRequest {
     IndexBytes(Vec<(u64, Range<u64>)>),
 }
 
+/// Answers a request from the backup that a partial archive was restored from.
+pub type ReadBackup = dyn Fn(&HistoryRequest) -> crate::Result<Vec<u8>> + Send + Sync;
+
 /// A request to send.
 #[derive(Clone, Debug)]
 pub struct Fetch {
@@ -53,6 +56,23 @@ pub struct ListedFile {
     pub len: u64,
     /// Opening the file reads only its *outline*: the header, and the bytes from this position on.
     pub outline_start: u64,
+    /// `None` for a partition.
+    pub run_end: Option<RunEnd>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RunEnd {
+    /// The end of the run's records.
+    pub offset: u64,
+    /// The offset and the checksum of the last of them.
+    pub last_record: (u64, [u8; 4]),
+}
+
+impl IndexListing {
+    /// Returns the end of the listed runs.
+    pub fn get_indexed_len(&self) -> u64 {
+        self.files.iter().filter_map(|file| Some(file.run_end?.offset)).max().unwrap_or(0)
+    }
 }
 
 impl HistoryRequest {

@@ -40,7 +40,7 @@ impl Replica {
         let (mut replica, len) = (Self::create_empty(9), source.archive.len());
         let start = Archive::locate_last_segment(len, SEGMENT_LEN);
         let bytes = source.archive.create_reader().read_unverified(start, (len - start) as usize);
-        replica.archive.start_partial_copy(Mark::default(), len, &bytes.unwrap()).unwrap();
+        replica.archive.start_partial_copy((Mark::default(), len), &bytes.unwrap(), None).unwrap();
         replica.append_bindings(0..0);
         replica
     }

@@ -24,9 +24,10 @@ use tokio::sync::OnceCell;
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
 
-use super::backup_location::BackupLocation;
+use super::backup_index::IndexUpload;
 use super::lost_records::count_bytes;
 use crate::GlobalOptions;
+use crate::backup_location::BackupLocation;
 use crate::operator::{Operator, OperatorOptions, expect_reply};
 use crate::output::print_result;
 use crate::time::format_time;
@@ -104,6 +105,7 @@ struct BackupJob<'a> {
     /// Open during an attempt. A blocking task that uses it holds the lock.
     backup: Arc<Mutex<Option<Backup>>>,
     manifest_cache: ManifestCache,
+    index_upload: IndexUpload,
     scrub_position: ScrubPass,
     /// What the last attempt has found outside the scrub.
     known_damage: Damage,
@@ -127,6 +129,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         options,
         backup: Arc::default(),
         manifest_cache: ManifestCache::default(),
+        index_upload: IndexUpload::default(),
         scrub_position: match args.continuous {
             true => ScrubPass::resume_at(SystemClock.get_wall_time_ms() / 1000),
             false => ScrubPass::default(),
@@ -277,6 +280,15 @@ impl BackupJob<'_> {
         self.access_backup(|backup| backup.select_generation(Some(number)).map(drop))?;
 
         source.record_backup(&checkpoint).await;
+        let interval = Duration::from_secs(self.args.interval.into());
+        let deadline = self.args.continuous.then(|| Instant::now() + interval);
+        let upload =
+            self.index_upload.update_index(source.operator, &self.backup, &checkpoint, deadline);
+        if let Err(error) = upload.await {
+            eprintln!(
+                "warning: the generation is saved, but the copy of the index is not updated: {error:#}"
+            );
+        }
         let lost_ranges = self.access_backup(|backup| Ok(backup.list_placeholder_ranges()))?;
         let (accepted_ranges, lost_ranges): (Vec<_>, Vec<_>) =
             lost_ranges.into_iter().partition(|range| facts.accepted_losses.covers_range(range));

@@ -4,7 +4,7 @@ mod accept_archive;
 mod admin_token;
 mod apply;
 mod backup;
-mod backup_location;
+mod backup_index;
 mod bootstrap;
 mod init;
 mod key_rotation;

@@ -8,13 +8,16 @@ use anyhow::{Context, ensure};
 use leafsign_ledger::storage::{OsFileSystem, StorageOptions};
 use tokio::task::block_in_place;
 
-use super::backup_location::{SourceOptions, suggest_generation};
 use super::status::{ClusterStatus, State};
 use crate::GlobalOptions;
+use crate::backup_location::{SourceOptions, suggest_generation};
 use crate::deployment::OPERATOR_FILE;
 use crate::operator::Operator;
 use crate::output::{print_result, quote_path};
 use crate::time::format_time;
+
+/// The whole restore of a longer archive takes over a minute, so it mentions `--in-background`.
+const MAX_QUIET_LEN: u64 = 16 << 30;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,6 +26,10 @@ pub struct Args {
     /// The replica's `data_dir`, which must be empty, absent or left by an interrupted restore
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
+    /// Copy only the latest records. The replica signs at once, and reads the others from the backup,
+    /// so it needs access to that until it is a full copy
+    #[arg(long)]
+    in_background: bool,
     /// If given, the restore is refused while the ledger serves
     #[arg(long, env = "LEAFSIGN_OPERATOR_CONFIG", value_name = "FILE")]
     operator_config: Option<PathBuf>,
@@ -39,30 +46,57 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         );
     }
     let data_dir_name = args.data_dir.display();
-    let generation = block_in_place(|| {
+    let (generation, is_partial) = block_in_place(|| {
         let (location, backup, generation) = args.source.open_backup()?;
         let thread_count = std::thread::available_parallelism()?.get();
         let mut options = StorageOptions { thread_count, ..StorageOptions::default() };
         leafsign_process::fill_random(&mut options.hash_seed);
         let describe_failure = || format!("cannot restore {location} into {data_dir_name}");
         let target = OsFileSystem::open(&args.data_dir).with_context(describe_failure)?;
-        (backup.restore_into(&generation, Arc::new(target), &options))
+        let find_obstacle = || backup.find_background_obstacle(&generation);
+        let mut is_partial = args.in_background;
+        if is_partial && let Some(cause) = find_obstacle().with_context(describe_failure)? {
+            eprintln!("note: copying the whole generation first, since {cause}");
+            is_partial = false;
+        } else if !is_partial
+            && generation.archive_len > MAX_QUIET_LEN
+            && matches!(find_obstacle(), Ok(None))
+        {
+            let len = generation.archive_len;
+            eprintln!(
+                "note: copying {len} bytes first; with --in-background, the ledger signs meanwhile"
+            );
+        }
+        let result = match is_partial {
+            true => {
+                let source = (&generation, &*location.format_absolute()?);
+                backup.restore_in_background(source, Arc::new(target), &options)
+            }
+            false => backup.restore_into(&generation, Arc::new(target), &options),
+        };
+        result
             .map_err(|error| suggest_generation(&backup, error))
             .with_context(describe_failure)?;
-        anyhow::Ok(generation)
+        anyhow::Ok((generation, is_partial))
     })?;
 
     let text = format!(
-        "restored {data_dir_name} to {}{}\nStart the replicas and a signer, then run:\n  leafsign \
+        "restored {data_dir_name} to {}{}{}\nStart the replicas and a signer, then run:\n  leafsign \
          recover --operator-config {} --restored",
         format_time(generation.wall_time_ms),
         super::backup::describe_recovery_generation(generation.mark),
+        if is_partial {
+            "; keep the backup readable for this replica until it is a full copy"
+        } else {
+            ""
+        },
         args.operator_config.as_deref().map_or(OPERATOR_FILE.into(), quote_path)
     );
     let document = serde_json::json!({
         "wall_time_ms": generation.wall_time_ms,
         "archive_len": generation.archive_len,
         "generation": generation.number,
+        "in_background": is_partial,
         "recovery_generation": generation.mark.epoch().get_generation(),
     });
     print_result(options, &document, |_| text)?;

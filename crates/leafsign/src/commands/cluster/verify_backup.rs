@@ -6,8 +6,8 @@ use anyhow::{Context, bail, ensure};
 use leafsign_ledger::backup::Verification;
 
 use super::backup::describe_accepted_loss;
-use super::backup_location::{SourceOptions, suggest_generation};
 use crate::GlobalOptions;
+use crate::backup_location::{SourceOptions, suggest_generation};
 use crate::node::KeySource;
 use crate::output::{format_table_with_header, print_result};
 use crate::time::format_time;
@@ -55,6 +55,14 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
             "generation {number} of {location} is intact, but {} other objects are damaged, which \
              `leafsign cluster backup` repairs or removes: {error}",
             errors.len()
+        );
+    }
+    let damaged_parts = backup.list_damaged_index_parts().with_context(|| location.to_string())?;
+    if let Some(name) = damaged_parts.first() {
+        bail!(
+            "generation {number} of {location} is intact, but {} parts of the copy of the index are \
+             damaged, such as {name}; delete them, and start `leafsign cluster backup` again",
+            damaged_parts.len()
         );
     }
     ensure!(

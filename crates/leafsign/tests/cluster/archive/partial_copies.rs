@@ -71,6 +71,38 @@ fn empty_replica_checks_signatures_without_the_history() {
 }
 
 #[test]
+fn restore_signs_before_its_records_have_arrived() {
+    // The archive then has a run of 128 MiB, and its first segment is the last to arrive.
+    let (fixture, mut signatures) = start_aged_ledger(0.0004);
+    let (cluster, node) = (&fixture.cluster, fixture.cluster.get_ledger(0));
+    fixture.run_shell("leafsign cluster backup --output-directory backup");
+    cluster.ledgers.iter().for_each(Node::kill);
+    cluster.ledgers.iter().for_each(Node::wipe_data);
+    let restore = format!(
+        "cluster restore --backup backup --in-background --data-dir {}",
+        node.data_dir.display()
+    );
+    assert_eq!(fixture.run_json(&restore)["in_background"], true);
+    cluster.ledgers.iter().for_each(Node::start);
+    fixture.run_shell("leafsign recover --restored --stores-intact --yes");
+    cluster.wait_until_ready();
+    wait_for_advice(&fixture, "not a full copy yet: ledger-0, ledger-1, ledger-2.", 0);
+    sign_old_and_new(&fixture, &mut signatures, "new");
+    assert!(!get_segment_path(node).exists());
+    fixture.assert_failure(
+        "leafsign cluster backup --output-directory backup",
+        1,
+        "not a full copy",
+    );
+
+    node.edit_config([("max_history_rate", (1 << 30).into())]);
+    node.restart();
+    wait_for_advice(&fixture, "not a full copy yet: ledger-1, ledger-2.", 1);
+    std::fs::remove_dir_all(fixture.get_path("backup")).unwrap();
+    sign_old_and_new(&fixture, &mut signatures, "later");
+}
+
+#[test]
 fn partial_replica_resumes_and_becomes_a_full_copy() {
     let (fixture, mut signatures) = start_aged_ledger(0.0002);
     replace_disk(&fixture, 2);

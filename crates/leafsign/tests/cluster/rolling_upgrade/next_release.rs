@@ -72,7 +72,9 @@ async fn run_replica(config_path: &Path) {
         Credentials::load_for_node(&config.tls, Role::Replica(config.slot), &config.data_dir)
             .unwrap();
     let reload_keys: host::KeyReloader = Box::new(|| Box::pin(async { Ok(()) }));
-    let host = Arc::new(host::SystemHost::start(&config, &credentials, reload_keys).unwrap());
+    let open_backup = |_: &str| anyhow::bail!("this replica is not restored");
+    let host =
+        Arc::new(host::SystemHost::start(&config, &credentials, reload_keys, open_backup).unwrap());
     let replica =
         Driver::start(next, host.clone(), Arc::new(OsFileSystem::open(&config.data_dir).unwrap()))
             .unwrap();

@@ -1,4 +1,4 @@
-//! The directory or bucket that a backup command names.
+//! The directory or bucket that a backup command names, and that a restored replica can read.
 
 use std::fmt;
 use std::io;
@@ -29,6 +29,8 @@ pub enum BackupLocation {
 /// Its calls block, so they must run outside the runtime's tasks.
 pub struct BucketStore {
     url: StoreUrl,
+    /// With its query, which selects the endpoint and the credentials.
+    argument: String,
     client: Arc<dyn ObjectStore>,
     prefix: Path,
     runtime: Handle,
@@ -61,7 +63,15 @@ impl BackupLocation {
         }
         let (client, prefix) = open_bucket(text)?;
         let (runtime, cancellation) = (Handle::current(), SetOnce::new());
-        Ok(Self::Bucket(Arc::new(BucketStore { url, client, prefix, runtime, cancellation })))
+        let argument = text.to_owned();
+        Ok(Self::Bucket(Arc::new(BucketStore {
+            url,
+            argument,
+            client,
+            prefix,
+            runtime,
+            cancellation,
+        })))
     }
 
     /// Fails the current and all later requests to a bucket.
@@ -83,15 +93,30 @@ impl BackupLocation {
         })
     }
 
+    /// Returns an argument that names this location from any working directory.
+    pub fn format_absolute(&self) -> anyhow::Result<String> {
+        match self {
+            Self::Directory(path) => {
+                (std::path::absolute(path)?.into_os_string().into_string().ok())
+                    .context("the backup's path is not UTF-8")
+            }
+            Self::Bucket(store) => Ok(store.argument.clone()),
+        }
+    }
+
     fn open_for_reading(&self) -> anyhow::Result<Backup> {
-        let store: Arc<dyn BackupStore> = match self {
+        Ok(Backup::open_store(self.open_store()?, Default::default())?)
+    }
+
+    /// Opens the store for reading, without a lock.
+    pub fn open_store(&self) -> anyhow::Result<Arc<dyn BackupStore>> {
+        Ok(match self {
             Self::Directory(path) => {
                 ensure!(path.is_dir(), "it is not a directory");
                 Arc::new(DirectoryStore(Arc::new(OsFileSystem::open_read_only(path)?)))
             }
             Self::Bucket(store) => store.clone(),
-        };
-        Ok(Backup::open_store(store, Default::default())?)
+        })
     }
 }
 

@@ -1,0 +1,182 @@
+//! A backup's copy of one replica's index, with which a restore signs before its records have arrived.
+//!
+//! The records determine the index, so no generation needs it. A backup keeps only the latest copy:
+//! the *parts* of its files, and one list of those.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use leafsign_protocol::{decode, encode};
+use serde::{Deserialize, Serialize};
+
+use super::manifest::{Hash, compute_hash, matches_name};
+use super::{Backup, BackupStore, Result};
+use crate::storage::{IndexListing, ListedFile, StorageError, decode_document, encode_document};
+
+/// It sorts before the records, so that the runs of a continuous backup list none of these objects.
+const PREFIX: &str = "access-";
+const LIST_NAME: &str = "access-list";
+const FORMAT_VERSION: u32 = 1;
+/// A shorter run is soon merged, and a restore indexes its records again in seconds.
+const MIN_RUN_SEGMENT_COUNT: u64 = 4;
+
+/// The content of the list.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct StoredIndex {
+    pub listing: IndexListing,
+    /// By the file's ID, in order.
+    pub parts: BTreeMap<u64, Vec<IndexPart>>,
+}
+
+/// An object with a range of one index file.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub(super) struct IndexPart {
+    pub range: Range<u64>,
+    hash: Hash,
+}
+
+/// The writer's view of the copy. Only [`Backup::open_index_copy`] lists the store.
+pub struct IndexCopy {
+    stored: Option<StoredIndex>,
+    /// With the file's ID.
+    parts: BTreeMap<(u64, u64), IndexPart>,
+    /// What interrupted writes have left.
+    other_names: Vec<String>,
+}
+
+impl StoredIndex {
+    /// Returns `None` if the list is missing or damaged.
+    pub fn read_list(store: &dyn BackupStore) -> Result<Option<Self>, StorageError> {
+        let Some(bytes) = store.read_object(LIST_NAME, None)? else { return Ok(None) };
+        let payload = decode_document(LIST_NAME, FORMAT_VERSION, &bytes);
+        Ok(payload.ok().and_then(|payload| decode(payload).ok()))
+    }
+
+    pub fn list_part_names(&self) -> impl Iterator<Item = String> {
+        self.parts.iter().flat_map(|(id, parts)| parts.iter().map(|part| part.format_name(*id)))
+    }
+}
+
+impl IndexPart {
+    pub fn format_name(&self, file_id: u64) -> String {
+        let Range { start, end } = self.range;
+        format!("{PREFIX}{file_id:016x}-{start:012}-{end:012}-{}", hex::encode(self.hash))
+    }
+
+    /// Reverses [`Self::format_name`].
+    fn parse_name(name: &str) -> Option<(u64, Self)> {
+        let fields = Vec::from_iter(name.strip_prefix(PREFIX)?.split('-'));
+        let [file_id, start, end, hash] = fields[..] else { return None };
+        let (range, hash) = (start.parse().ok()?..end.parse().ok()?, hex::FromHex::from_hex(hash));
+        Some((u64::from_str_radix(file_id, 16).ok()?, Self { range, hash: hash.ok()? }))
+    }
+}
+
+impl IndexCopy {
+    /// Returns the hash key of the stored index, and the end of its runs.
+    pub fn find_coverage(&self) -> Option<([u8; 16], u64)> {
+        let listing = &self.stored.as_ref()?.listing;
+        Some((listing.hash_key, listing.get_indexed_len()))
+    }
+}
+
+impl Backup {
+    /// Returns whether an archive of `archive_len` bytes can have a run that is worth a copy.
+    pub fn needs_index_copy(&self, archive_len: u64) -> bool {
+        archive_len >= MIN_RUN_SEGMENT_COUNT * self.segment_len
+    }
+
+    pub fn open_index_copy(&self) -> Result<IndexCopy> {
+        let stored = StoredIndex::read_list(&*self.store)?;
+        let mut copy = IndexCopy { stored, parts: BTreeMap::new(), other_names: Vec::new() };
+        for name in self.store.list_objects("")? {
+            match IndexPart::parse_name(&name) {
+                Some((file_id, part)) => _ = copy.parts.insert((file_id, part.range.start), part),
+                None if name.starts_with(PREFIX) && name.ends_with(".tmp") => {
+                    copy.other_names.push(name)
+                }
+                None => {}
+            }
+        }
+        Ok(copy)
+    }
+
+    /// Removes the short runs from `listing`.
+    pub fn select_index_files(&self, listing: &mut IndexListing) {
+        let (mut start, mut has_short_run) = (0, false);
+        listing.files.retain(|file| {
+            let Some(run_end) = &file.run_end else { return true };
+            let len = run_end.offset - std::mem::replace(&mut start, run_end.offset);
+            has_short_run |= !self.needs_index_copy(len);
+            !has_short_run
+        });
+    }
+
+    /// Returns the file's ID and the range of each part of `listing` that `copy` lacks.
+    pub fn list_missing_parts(
+        &self,
+        copy: &IndexCopy,
+        listing: &IndexListing,
+    ) -> Vec<(u64, Range<u64>)> {
+        // The files that the source keeps for the longest time come first.
+        let mut files = Vec::from_iter(&listing.files);
+        files.sort_by_key(|file| file.run_end.is_some_and(|end| end.offset > listing.full_len));
+        let parts =
+            files.into_iter().flat_map(|file| self.split_file(file).map(|range| (file.id, range)));
+        parts.filter(|(id, range)| !copy.parts.contains_key(&(*id, range.start))).collect()
+    }
+
+    pub fn write_index_part(
+        &self,
+        copy: &mut IndexCopy,
+        (file_id, range): (u64, Range<u64>),
+        bytes: Vec<u8>,
+    ) -> Result<()> {
+        assert_eq!(bytes.len() as u64, range.end - range.start, "the part is incomplete");
+        let part = IndexPart { range, hash: compute_hash(&bytes) };
+        self.store.write_object(&part.format_name(file_id), bytes)?;
+        copy.parts.insert((file_id, part.range.start), part);
+        Ok(())
+    }
+
+    /// Makes `listing`, which must lack no part, the stored index, and removes all other parts.
+    pub fn commit_index_copy(&self, copy: &mut IndexCopy, listing: IndexListing) -> Result<()> {
+        let list_parts = |file: &ListedFile| {
+            let parts = self.split_file(file).map(|it| copy.parts[&(file.id, it.start)].clone());
+            (file.id, parts.collect())
+        };
+        let stored = StoredIndex { parts: listing.files.iter().map(list_parts).collect(), listing };
+        if copy.stored.as_ref().is_none_or(|earlier| earlier.parts != stored.parts) {
+            let bytes = encode_document(FORMAT_VERSION, &encode(&stored));
+            self.store.write_object(LIST_NAME, bytes)?;
+        }
+        let stored = copy.stored.insert(stored);
+        let unneeded = copy.parts.extract_if(.., |(id, _), _| !stored.parts.contains_key(id));
+        copy.other_names.extend(unneeded.map(|((id, _), part)| part.format_name(id)));
+        while let Some(name) = copy.other_names.last() {
+            self.store.remove_object(name)?;
+            copy.other_names.pop();
+        }
+        Ok(())
+    }
+
+    /// Returns the names of the index's parts that differ from their hashes. It skips the missing ones,
+    /// as a live backup replaces its index.
+    pub fn list_damaged_index_parts(&self) -> Result<BTreeSet<String>> {
+        let mut names = BTreeSet::new();
+        for name in StoredIndex::read_list(&*self.store)?.unwrap_or_default().list_part_names() {
+            let bytes = self.store.read_object(&name, None)?;
+            names.extend(bytes.is_some_and(|bytes| !matches_name(&name, &bytes)).then_some(name));
+        }
+        Ok(names)
+    }
+
+    /// The outline has its own parts, since a restore reads those of all files first.
+    fn split_file(&self, file: &ListedFile) -> impl Iterator<Item = Range<u64>> + use<> {
+        let part_len = self.segment_len;
+        [0..file.outline_start, file.outline_start..file.len].into_iter().flat_map(move |range| {
+            let end = range.end;
+            range.step_by(part_len as usize).map(move |start| start..end.min(start + part_len))
+        })
+    }
+}

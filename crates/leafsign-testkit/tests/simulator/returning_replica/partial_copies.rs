@@ -1,0 +1,234 @@
+//! An empty replica votes before the old history has arrived, and never takes a missing part for absent.
+
+use leafsign_protocol::Slot;
+use leafsign_protocol::mutants::Mutant;
+use leafsign_protocol::operator::{OperatorRequest, ReplicaStatus, Role};
+use leafsign_testkit::simulator::{
+    Answer, Fault, MAIN_KEY, NodeId, Property, Request, SeedRunner, Settings, StalledWorkers, Stop,
+    World, run_partial_seed,
+};
+
+use crate::script::*;
+
+const OLD_REQUEST_COUNT: usize = 300;
+const TIMEOUT_MS: u64 = 20_000;
+
+/// The history then takes over a minute to arrive.
+fn create_partial_settings() -> Settings {
+    let mut settings = Settings {
+        max_history_rate: Some(1000),
+        has_small_index: true,
+        log_retention_len: 0,
+        max_latency_ms: 20,
+        max_rate: 1000,
+        ..create_settings()
+    };
+    settings.timing.checkpoint_interval_ms = 500;
+    settings
+}
+
+fn find_status(world: &World, slot: Slot) -> Option<&ReplicaStatus> {
+    world.list_statuses().find(|status| status.id.slot == slot)
+}
+
+fn is_partial_voter(world: &World, slot: Slot) -> bool {
+    find_status(world, slot)
+        .is_some_and(|status| status.catch_up.0.is_some() && status.voting_replicas.contains(&slot))
+}
+
+fn count_full_copies(world: &World) -> Option<usize> {
+    let leader = world.list_statuses().find(|status| status.role == Role::Leader)?;
+    Some(leader.full_copies.0.as_ref()?.len())
+}
+
+/// Returns once a checkpoint covers them.
+fn sign_old_requests(world: &mut World) -> Outcome<Vec<Request>> {
+    let requests =
+        Vec::from_iter((0..OLD_REQUEST_COUNT).map(|_| world.create_sign_request(MAIN_KEY)));
+    for requests in requests.chunks(20) {
+        requests.iter().for_each(|request| _ = world.send_request(0, request.clone()));
+        assert_signed(world, requests)?;
+    }
+    world.run_for(2000).map(|()| requests)
+}
+
+/// Returns the old requests, and a replica that votes without their records.
+fn replace_disk(world: &mut World) -> Outcome<(Vec<Request>, Slot)> {
+    let requests = sign_old_requests(world)?;
+    let slot = rank_slots(world)[2];
+    world.inject_fault(Fault::EraseDisks(vec![NodeId::Replica(slot)]));
+    world.run_for(100)?;
+    assert!(world.run_until(TIMEOUT_MS, |world| is_partial_voter(world, slot))?);
+    assert!(world.run_until(1000, |world| count_full_copies(world) == Some(2))?);
+    Ok((requests, slot))
+}
+
+/// The checker compares each signature with the request's earlier one.
+fn assert_signed(world: &mut World, requests: &[Request]) -> Outcome {
+    for request in requests {
+        let deadline_ms = world.now_ms + TIMEOUT_MS;
+        while !matches!(world.call_signer(0, request.clone(), 3000)?, Some(Answer::Signature(..))) {
+            assert!(world.now_ms < deadline_ms, "{request} is not signed");
+            world.run_for(50)?;
+        }
+    }
+    Ok(())
+}
+
+fn assert_serves(world: &mut World, old_requests: &[Request]) -> Outcome {
+    assert!(try_sign_within(world, TIMEOUT_MS)?, "no new request is signed");
+    assert_signed(world, &Vec::from_iter(old_requests.iter().step_by(75).cloned()))
+}
+
+/// Restarts the partial replicas without the limit of their rate.
+fn finish_copy(world: &mut World) -> Outcome {
+    world.end_faults();
+    world.settings.max_history_rate = Some(u64::MAX);
+    for slot in world.list_slots() {
+        if find_status(world, slot).is_some_and(|status| status.catch_up.0.is_some()) {
+            kill(world, vec![NodeId::Replica(slot)], 100);
+            world.run_for(2000)?;
+        }
+    }
+    assert!(world.run_until(TIMEOUT_MS, |world| count_full_copies(world) == Some(3))?);
+    assert_eq!(world.list_exit_errors(), []);
+    Ok(())
+}
+
+/// Stops the leader while the other full copy's applier hangs, so that it supplies no records either.
+fn make_partial_leader(world: &mut World, slot: Slot) -> Outcome {
+    let leader = world.find_leader().expect("a replica leads");
+    let other = world.list_slots().into_iter().find(|it| ![leader, slot].contains(it)).unwrap();
+    let workers = StalledWorkers::Applier;
+    world.inject_fault(Fault::StallWorkers { slots: vec![other], workers, duration_ms: 6000 });
+    send_refused_requests(world, 1);
+    world.run_for(2000)?;
+    kill(world, vec![NodeId::Replica(leader)], 8000);
+    assert!(
+        world.run_until(5000, |world| world.find_leader() == Some(slot))?,
+        "{slot} does not lead"
+    );
+    Ok(())
+}
+
+#[test]
+fn signs_with_either_full_copy_stopped() {
+    assert_passes(&create_partial_settings(), |world| {
+        let (requests, slot) = replace_disk(world)?;
+        // One of them has supplied the index.
+        for other in world.list_slots().into_iter().filter(|other| *other != slot) {
+            kill(world, vec![NodeId::Replica(other)], 8000);
+            let restart_ms = world.now_ms + 8000;
+            assert_serves(world, &requests)?;
+            assert!(world.now_ms < restart_ms && is_partial_voter(world, slot));
+            world.run_for(restart_ms + 2000 - world.now_ms)?;
+        }
+        finish_copy(world)
+    });
+}
+
+#[test]
+fn leads_without_the_history_and_then_hands_over() {
+    assert_passes(&create_partial_settings(), |world| {
+        let (requests, slot) = replace_disk(world)?;
+        make_partial_leader(world, slot)?;
+        requests.iter().step_by(10).for_each(|request| _ = world.send_request(0, request.clone()));
+        assert_serves(world, &requests)?;
+        assert!(world.run_until(5000, |world| world.find_leader().is_some_and(|it| it != slot))?);
+        assert!(is_partial_voter(world, slot));
+        finish_copy(world)
+    });
+}
+
+fn retry_without_a_source(world: &mut World) -> Outcome {
+    let (requests, slot) = replace_disk(world)?;
+    make_partial_leader(world, slot)?;
+    requests.iter().step_by(10).for_each(|request| _ = world.send_request(0, request.clone()));
+    world.run_for(3000)?;
+    assert_serves(world, &requests)?;
+    finish_copy(world)
+}
+
+#[test]
+fn catches_a_missing_page_that_counts_as_unbound() {
+    let settings = create_partial_settings();
+    assert_caught(
+        Mutant::TreatsUnfetchedAsUnbound,
+        Property::Consensus,
+        settings,
+        retry_without_a_source,
+    );
+}
+
+#[test]
+fn resumes_after_a_power_loss_at_any_step() {
+    assert_passes(&create_partial_settings(), |world| {
+        let (requests, slot) = replace_disk(world)?;
+        let get_copied_len = |world: &World| Some(find_status(world, slot)?.catch_up.0?.copied_len);
+        for restart_index in 0..6 {
+            let copied_len = get_copied_len(world).expect("the copy has not ended");
+            let nodes = vec![NodeId::Replica(slot)];
+            world.inject_fault(Fault::Stop { nodes, how: Stop::PowerLoss, downtime_ms: 100 });
+            world.run_for(3000 + 237 * restart_index)?;
+            assert!(get_copied_len(world) >= Some(copied_len));
+        }
+        assert_serves(world, &requests)?;
+        finish_copy(world)
+    });
+}
+
+#[test]
+fn continues_from_a_source_whose_disk_was_replaced() {
+    assert_passes(&create_partial_settings(), |world| {
+        let (requests, slot) = replace_disk(world)?;
+        let source = find_status(world, slot).unwrap().catch_up.0.unwrap().source;
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Replica(source)]));
+        assert!(world.run_until(TIMEOUT_MS, |world| is_partial_voter(world, source))?);
+        assert!(world.run_until(1000, |world| count_full_copies(world) == Some(1))?);
+        assert_serves(world, &requests)?;
+        finish_copy(world)
+    });
+}
+
+#[test]
+fn signs_after_a_restore_while_only_the_backup_has_the_history() {
+    assert_passes(&create_partial_settings(), |world| {
+        let requests = sign_old_requests(world)?;
+        take_backup(world)?;
+        world.copy_index(Slot(1))?;
+        drop_frames_in_flight(world)?;
+        world.inject_fault(Fault::EraseDisks(list_replicas(world)));
+        world.restore_in_background(Slot(0));
+        wait_for_seal(world)?;
+        recover_restored(world)?;
+        assert_serves(world, &requests)?;
+        assert!(world.run_until(TIMEOUT_MS, World::are_all_replicas_ready)?);
+        for slot in world.list_slots() {
+            assert_eq!(count_full_copies(world), Some(0));
+            let nodes = vec![NodeId::Replica(slot)];
+            world.inject_fault(Fault::Stop { nodes, how: Stop::PowerLoss, downtime_ms: 500 });
+            assert_serves(world, &requests[1 + usize::from(slot.0)..])?;
+            world.run_for(2000)?;
+        }
+        assert!(!world.take_backup()?);
+        finish_copy(world)?;
+        take_backup(world)
+    });
+}
+
+#[test]
+fn completes_no_backup() {
+    assert_passes(&create_partial_settings(), |world| {
+        let (_, slot) = replace_disk(world)?;
+        let reply = world.call_replica(slot, OperatorRequest::GetCheckpoint { base: None })?;
+        assert!(reply.is_err_and(|error| error.to_string().contains("not a full copy")));
+        finish_copy(world)
+    });
+}
+
+#[test]
+fn keeps_the_promises_under_random_faults_with_partial_copies() {
+    let summary = SeedRunner::default().run_seeds(0..40, run_partial_seed, |_, _| {});
+    assert!(summary.violations.is_empty(), "{}", summary.describe_violations());
+    assert!(summary.counters.contains_key("partial_voter_statuses"), "{summary:#?}");
+}
