@@ -130,9 +130,15 @@ impl<K: Copy + Ord, T> Stage<K, T> {
 
     /// Records that demand exceeds capacity at `now`.
     pub fn record_excess(&mut self, now: Duration) {
+        self.record_lasting_excess(now, Duration::ZERO);
+    }
+
+    /// Records that it has done so for `duration`, in a queue in front of this stage.
+    pub fn record_lasting_excess(&mut self, now: Duration, duration: Duration) {
         let period =
             self.excess_period.take().filter(|period| now <= period.end + AVERAGING_PERIOD);
-        self.excess_period = Some(period.map_or(now, |period| period.start)..now);
+        let start = now.saturating_sub(duration);
+        self.excess_period = Some(period.map_or(start, |period| period.start.min(start))..now);
     }
 
     /// Forgets the excess so far, because the server is stalled: its backlog is then no overload.
@@ -241,6 +247,16 @@ mod tests {
             [admit_group(2, 100), admit_group(2, 500), admit_group(3, 100)],
             [true, false, true]
         );
+    }
+
+    #[test]
+    fn excess_in_an_earlier_queue_counts_from_its_start() {
+        let (mut stage, now) = (create_stage(), Duration::from_secs(5));
+        stage.record_lasting_excess(now, Duration::from_millis(900));
+        assert!(!stage.is_overloaded(now));
+        let later = now + Duration::from_millis(100);
+        stage.record_excess(later);
+        assert!(stage.is_overloaded(later));
     }
 
     #[test]

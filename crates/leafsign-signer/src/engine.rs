@@ -222,6 +222,11 @@ impl Engine {
         )
     }
 
+    /// See [`Core::record_socket_backlog`].
+    pub fn record_socket_backlog(&self, duration: Duration) {
+        self.state.lock().core.record_socket_backlog(SystemClock.get_monotonic_time(), duration);
+    }
+
     /// See [`Core::admit_batch`].
     pub fn admit_batch(
         &self,

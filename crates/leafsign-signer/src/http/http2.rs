@@ -98,6 +98,9 @@ async fn serve_streams(
             protocol.graceful_shutdown();
         }
         ready!(refusals.poll_refusals(context));
+        if let Some(duration) = backlog.find_stale_duration() {
+            connection.server.api.engine.record_socket_backlog(duration);
+        }
         let mut request_count = 0;
         loop {
             while let Poll::Ready(Some(_)) = streams.poll_next_unpin(context) {

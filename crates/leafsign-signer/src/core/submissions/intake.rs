@@ -36,6 +36,11 @@ impl Core {
         stage.admit_group(now, client, cost, extra_time, REQUEST_TIMEOUT + extra_time)
     }
 
+    /// Records that requests have waited in a socket for `duration`, and that their callers leave.
+    pub fn record_socket_backlog(&mut self, now: Duration, duration: Duration) {
+        self.submissions.stage.record_lasting_excess(now, duration);
+    }
+
     /// `calls` are the requests of one HTTP call, which share a token.
     pub(in crate::core) fn admit_sign_calls(
         &mut self,

@@ -34,6 +34,11 @@ impl InputBacklog {
             && reset_count >= earlier_count + MIN_STALE_RESET_COUNT;
     }
 
+    /// Returns how long a stale backlog has lasted.
+    pub fn find_stale_duration(&self) -> Option<Duration> {
+        self.start.filter(|_| self.is_stale).map(|(started_at, _)| started_at.elapsed())
+    }
+
     /// A stale backlog is shed whole, which is 20 times as fast as admitting it.
     pub(in crate::http) fn choose_mode(&self, has_refusals: bool) -> Mode {
         match (self.is_stale, has_refusals) {
