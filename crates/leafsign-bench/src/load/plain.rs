@@ -3,16 +3,20 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
+use http::header::HOST;
 use http::uri::{PathAndQuery, Uri};
-use http::{HeaderMap, Method, Request};
+use http::{HeaderMap, Method, Request, Response};
 use http_body_util::{BodyExt, Full};
-use hyper_util::client::legacy::{Builder, Client};
+use hyper::body::Incoming;
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
 use leafsign_client::policy::get_attempt_timeout;
 use leafsign_client::{Attempt, AttemptOutcome, ClientConfig, create_tls_config};
 use parking_lot::Mutex;
+use tower_service::Service;
 
 use super::connector::Connector;
 
@@ -38,16 +42,10 @@ pub struct PlainClient {
     max_attempt_count: usize,
 }
 
-type HttpClient = Client<Connector, Full<Bytes>>;
-
 enum Pool {
-    Shared(HttpClient),
-    /// Each attempt has a client to itself.
-    Exclusive {
-        builder: Builder,
-        connector: Connector,
-        idle_clients: Mutex<Vec<HttpClient>>,
-    },
+    Shared(Box<Client<Connector, Full<Bytes>>>),
+    /// Each attempt takes an idle connection of its endpoint, or else opens one.
+    Unqueued(Connector, Vec<Mutex<Vec<SendRequest<Full<Bytes>>>>>),
 }
 
 pub struct PlainRequest {
@@ -82,10 +80,11 @@ impl PlainClient {
             .pool_max_idle_per_host(if keeps_connections { usize::MAX } else { 0 });
         let connector = Connector::new(tls_config);
         let pool = match version {
-            HttpVersion::Http1Unqueued => {
-                Pool::Exclusive { builder, connector, idle_clients: Mutex::default() }
-            }
-            _ => Pool::Shared(builder.build(connector)),
+            HttpVersion::Http1Unqueued => Pool::Unqueued(
+                connector,
+                config.endpoints.iter().map(|_| Mutex::default()).collect(),
+            ),
+            _ => Pool::Shared(builder.build(connector).into()),
         };
         let region = config.regions.values().find(|region| region.contains(&config.endpoints[0]));
         let is_local = |endpoint: &&String| region.is_some_and(|region| region.contains(endpoint));
@@ -160,27 +159,48 @@ impl PlainClient {
         endpoint_index: usize,
         request: &PlainRequest,
     ) -> Result<(u16, Bytes)> {
-        let mut uri = self.endpoints[endpoint_index].clone().into_parts();
-        uri.path_and_query = Some(request.path.clone());
+        let endpoint = &self.endpoints[endpoint_index];
         let mut outgoing = Request::new(Full::new(request.body.clone()));
-        (*outgoing.method_mut(), *outgoing.uri_mut()) = (request.method.clone(), uri.try_into()?);
+        *outgoing.method_mut() = request.method.clone();
         outgoing.headers_mut().clone_from(&request.headers);
         match &self.pool {
-            Pool::Shared(client) => fetch_reply(client, outgoing).await,
-            Pool::Exclusive { builder, connector, idle_clients } => {
-                let client = idle_clients.lock().pop();
-                let client = client.unwrap_or_else(|| builder.build(connector.clone()));
-                let reply = fetch_reply(&client, outgoing).await?;
-                // Another task returns the connection to the client's own pool.
-                tokio::task::yield_now().await;
-                idle_clients.lock().push(client);
+            Pool::Shared(client) => {
+                let mut uri = endpoint.clone().into_parts();
+                uri.path_and_query = Some(request.path.clone());
+                *outgoing.uri_mut() = uri.try_into()?;
+                read_reply(client.request(outgoing).await?).await
+            }
+            Pool::Unqueued(connector, idle_senders) => {
+                let host = endpoint.authority().context("the endpoint has no host")?;
+                outgoing.headers_mut().insert(HOST, host.as_str().try_into()?);
+                *outgoing.uri_mut() = request.path.clone().into();
+                let idle_senders = &idle_senders[endpoint_index];
+                let idle_sender = std::iter::from_fn(|| idle_senders.lock().pop())
+                    .find(|sender| !sender.is_closed());
+                let mut sender = match idle_sender {
+                    Some(sender) => sender,
+                    None => connect_http1(connector.clone(), endpoint.clone()).await?,
+                };
+                sender.ready().await?;
+                let reply = read_reply(sender.send_request(outgoing).await?).await?;
+                idle_senders.lock().push(sender);
                 Ok(reply)
             }
         }
     }
 }
 
-async fn fetch_reply(client: &HttpClient, request: Request<Full<Bytes>>) -> Result<(u16, Bytes)> {
-    let (head, body) = client.request(request).await?.into_parts();
+async fn connect_http1(
+    mut connector: Connector,
+    endpoint: Uri,
+) -> Result<SendRequest<Full<Bytes>>> {
+    let stream = connector.call(endpoint).await.map_err(anyhow::Error::from_boxed)?;
+    let (sender, connection) = http1::handshake(stream).await?;
+    tokio::spawn(connection);
+    Ok(sender)
+}
+
+async fn read_reply(response: Response<Incoming>) -> Result<(u16, Bytes)> {
+    let (head, body) = response.into_parts();
     Ok((head.status.as_u16(), body.collect().await?.to_bytes()))
 }

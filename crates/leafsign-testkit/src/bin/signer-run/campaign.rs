@@ -12,7 +12,7 @@ use leafsign_testkit::cluster::Cluster;
 use crate::Args;
 use crate::usage::measure_leaf_us;
 
-/// The command starts this long before the other load, and also has this much input at the end.
+/// The command starts this long before the other load.
 const LEAD_TIME: Duration = Duration::from_secs(1);
 /// The unit of the times in /proc/PID/stat.
 const CLOCK_TICK_US: f64 = 1e4;
@@ -30,7 +30,7 @@ pub fn create_key(cluster: &Cluster, args: &Args, params: KeyParams) -> String {
     name
 }
 
-/// Signs new manifests throughout the `duration` that starts after `delay`, and discards the output.
+/// Signs new manifests throughout the `duration` that starts after `delay`, into a temporary file.
 /// The thread returns a description of the command's resource usage.
 pub fn start_command(
     cluster: &Cluster,
@@ -38,9 +38,11 @@ pub fn start_command(
     delay: Duration,
     duration: Duration,
 ) -> JoinHandle<Result<String>> {
-    let mut command = cluster.create_command(["sign-batch", "--key", key, "-", "-o", "/dev/null"]);
+    let mut command = cluster.create_command(["sign-batch", "--key", key, "-", "--output"]);
     let ends_at = Instant::now() + delay + duration;
     std::thread::spawn(move || {
+        let directory = tempfile::tempdir()?;
+        command.arg(directory.path().join("output"));
         std::thread::sleep(delay - LEAD_TIME);
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn()?;
         let mut input = BufWriter::new(child.stdin.take().expect("standard input is a pipe"));
