@@ -25,8 +25,10 @@ use crate::metered_socket::start_poll;
 const TIME_SLICE: Duration = Duration::from_micros(200);
 /// For each batch of signatures, busy connections get about twice its time.
 const MAX_YIELDED_SLICE_COUNT: usize = 16;
-/// The same during a backlog of connections. Their requests must reach the core, which can refuse them.
-const MAX_BACKLOG_SLICE_COUNT: usize = 64;
+/// The same while many connections wait. The requests of a busy team must reach the core, which can
+/// refuse them: here they would wait until their callers time out.
+const MAX_LONG_QUEUE_SLICE_COUNT: usize = 64;
+const LONG_QUEUE_COUNT_PER_THREAD: usize = 64;
 /// About 15 ms of a thread's work.
 const BACKLOG_COUNT_PER_THREAD: usize = 256;
 
@@ -108,8 +110,10 @@ impl PollQueue {
     /// Lets the connections run until none waits, for a task that holds its thread for far longer
     /// than a time slice. It would otherwise leave them only one slice each time.
     pub async fn yield_to_connections(&self) {
-        let slice_count =
-            if self.has_backlog() { MAX_BACKLOG_SLICE_COUNT } else { MAX_YIELDED_SLICE_COUNT };
+        let slice_count = match self.has_waiters(LONG_QUEUE_COUNT_PER_THREAD) {
+            true => MAX_LONG_QUEUE_SLICE_COUNT,
+            false => MAX_YIELDED_SLICE_COUNT,
+        };
         for _ in 0..slice_count {
             tokio::task::yield_now().await;
             if self.0.lock().waiters.is_empty() {
@@ -120,8 +124,12 @@ impl PollQueue {
 
     /// Returns whether so many connections wait for their turn that their requests are delayed.
     pub fn has_backlog(&self) -> bool {
+        self.has_waiters(BACKLOG_COUNT_PER_THREAD)
+    }
+
+    fn has_waiters(&self, count_per_thread: usize) -> bool {
         let state = self.0.lock();
-        state.waiters.len() >= BACKLOG_COUNT_PER_THREAD * state.thread_count
+        state.waiters.len() >= count_per_thread * state.thread_count
     }
 
     /// Returns once the polls of `flow` that are queued now have started.
@@ -259,10 +267,10 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn backlog_of_connections_gets_more_slices_per_batch() {
+    async fn long_queue_of_connections_gets_more_slices_per_batch() {
         let (queue, mut tasks) = (PollQueue::new(1), JoinSet::new());
         let mut poll_counts = Vec::new();
-        while !queue.has_backlog() {
+        while !queue.has_waiters(LONG_QUEUE_COUNT_PER_THREAD) {
             poll_counts.push(start_flood(&queue, Flow::UnknownClients, &mut tasks));
             wait_for_polls(poll_counts.last().unwrap(), 1).await;
         }
