@@ -39,4 +39,4 @@ Stopping the replica was rejected, since every replica would stop at that entry 
 A checkpoint alone left the old seeds on the disk: the entry that created a key stays in the log's first segment, in spare files, and behind the write position of a recycled file.
 So each replica copies the entries after its checkpoint to a new file and deletes all others. No file records that, so each process of a rotated ledger does it once, for the price of one checkpoint.
 
-**Tests.** `key_encryption.rs` searches every file of every replica for the old wrapped seeds, before and after. `key_rotation.rs` does so in the simulator.
+**Tests.** `key_encryption.rs` searches every file of every replica for the old wrapped seeds, before and after. `key_rotation.rs` does so in the simulator, and fails with an ordinary purge in place of the erasure, or if a new key keeps the first key's wrapping.

@@ -28,6 +28,7 @@ impl Replica {
     pub(super) fn request_erasure_checkpoint(&mut self) {
         if let Some(end) = self.find_rotation_end()
             && self.is_serving()
+            && self.eligibility.is_eligible()
             && self.log_erasure.request_checkpoint(self.now.monotonic, end)
         {
             self.propose(Proposer::Replica, Request::Checkpoint, None, NODE_TIMEOUT);

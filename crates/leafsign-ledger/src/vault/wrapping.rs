@@ -92,7 +92,7 @@ impl KeyEncryptionKey {
         header.key_rotation.map_or(Ok(()), |rotation| self.check_id(rotation.target))
     }
 
-    /// Returns `wrapped_seed` under the key `target`. A seed that was dropped stays empty.
+    /// Returns `wrapped_seed` under the key `target`.
     pub(crate) fn rewrap_seed(
         &self,
         target: WrappingKeyId,
@@ -100,9 +100,6 @@ impl KeyEncryptionKey {
         wrapped_seed: &[u8],
     ) -> Result<Bytes, ReplicaError> {
         self.check_id(target)?;
-        if wrapped_seed.is_empty() {
-            return Ok(Bytes::new());
-        }
         let secret = self.unwrap_secret(values, wrapped_seed)?;
         Ok(self.wrapping_keys.read()[target.number as usize - 1].wrap_secret(values, &secret))
     }
@@ -118,11 +115,9 @@ impl KeyEncryptionKey {
             let Decision::RewrapSeeds(rewrapping) = decision else { continue };
             self.check_id(rewrapping.target)?;
             let is_correct = |(index, seed): (usize, &Bytes)| {
-                // The state accepts an empty seed only in place of an empty one.
-                seed.is_empty()
-                    || (index < state.keys.len()
-                        && (self.rewrap_key(rewrapping.target, &state.keys[index].identity))
-                            .is_ok_and(|expected| expected == seed))
+                index < state.keys.len()
+                    && (self.rewrap_key(rewrapping.target, &state.keys[index].identity))
+                        .is_ok_and(|expected| expected == seed)
             };
             let indexes = rewrapping.first_key_index.0 as usize..;
             if !indexes.zip(&rewrapping.wrapped_seeds).all(is_correct) {
@@ -138,6 +133,12 @@ impl KeyEncryptionKey {
         key: &KeyIdentity,
     ) -> Result<Bytes, ReplicaError> {
         self.rewrap_seed(target, (key.params, &key.public_key), &key.wrapped_seed)
+    }
+
+    /// Lets a test see what a retired key opens.
+    #[cfg(feature = "simulation")]
+    pub fn can_unwrap(&self, key: &KeyIdentity) -> bool {
+        self.unwrap_top_secret(key).is_ok()
     }
 
     /// Tries the newest key first. Only the key that wrapped the seed passes the authentication.

@@ -25,8 +25,12 @@ pub struct Args {
 
 pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     let operator = args.operator.connect().await?;
-    operator.wait_for_ready_replica().await?;
+    let ready_slot = operator.wait_for_ready_replica().await?;
     check_releases(&operator).await?;
+    ensure!(
+        operator.get_status(ready_slot).await?.cluster_version >= 5,
+        "a rotation needs cluster version 5; finish the upgrade first"
+    );
     let earlier = list_key_statuses(&operator).await?;
     reload_keys(&operator).await?;
     let statuses = list_key_statuses(&operator).await?;
