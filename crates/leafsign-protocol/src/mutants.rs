@@ -122,6 +122,8 @@ pub enum Mutant {
     ReleasesAnyRecomputedCertificate,
     /// P3: the leader binds a request whose binding may be among records that are lost with their index.
     BindsPastUnknownRequests,
+    /// P3: the leader releases the leaf hashes of a slice whose roots the seed does not give.
+    ReleasesFaultyLeafHashes,
     /// P3: a lookup that needs bytes which a partial archive lacks finds no binding.
     TreatsUnfetchedAsUnbound,
     /// A second vote of one person counts toward an approval.

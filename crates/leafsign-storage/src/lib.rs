@@ -9,6 +9,7 @@ mod archive;
 mod document;
 mod error;
 mod file_system;
+mod leaf_files;
 mod raft_log;
 mod sync_job;
 #[cfg(test)]
@@ -32,6 +33,7 @@ pub use error::{Result, StorageError};
 #[cfg(any(test, feature = "simulation"))]
 pub use file_system::MemoryFileSystem;
 pub use file_system::{File, FileSystem, OsFileSystem};
+pub use leaf_files::{LeafFiles, SliceAddress};
 pub use raft_log::{MAX_LOG_RECORD_LEN, RaftLog};
 pub use sync_job::SyncJob;
 

@@ -233,6 +233,7 @@ impl Replica {
             JobOutput::TreeReadFailed(tree_id) => {
                 self.scrub.suspect_damage(self.now.monotonic);
                 self.scrub.record_unreadable_tree(self.now.monotonic, tree_id);
+                self.leaf_reviews.request_fetch();
             }
             JobOutput::TreeLost(tree_id) => {
                 let request = Request::ReportLostTree(tree_id);
@@ -256,6 +257,7 @@ impl Replica {
                     leader.supply_hashes(hashed_trees, next_cursor);
                 }
             }
+            JobOutput::Leaves(output) => self.handle_leaf_output(output, actions),
             JobOutput::FreeSpace { free_bytes } => {
                 let (now, is_serving) = (self.now.monotonic, self.is_serving());
                 self.disk_monitor.record_sample(

@@ -149,9 +149,9 @@ impl Replica {
     fn request_tree_checks(&mut self, actions: &mut Vec<Action>) {
         for tree_id in self.scrub.poll_tree_checks(self.now.monotonic) {
             let sources = self.peers.list_repair_sources(self.now.monotonic);
-            if !self.list_missing_replicas().is_empty()
-                || !self.scrub.has_only_lost_records(&sources)
-            {
+            let has_loss = self.scrub.has_only_lost_records(&sources)
+                || (!self.scrub.has_damage() && self.leaf_reviews.has_lost_slice(sources.len()));
+            if !self.list_missing_replicas().is_empty() || !has_loss {
                 return;
             }
             self.start_read(Read::CheckTree(tree_id), actions);

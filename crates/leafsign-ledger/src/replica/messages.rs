@@ -67,6 +67,13 @@ pub enum PeerMessage {
         sequence: u64,
         request: crate::storage::HistoryRequest,
     },
+    /// Answered with `LeafHashes`. Since cluster version 5.
+    FetchLeafHashes(crate::state::SliceId),
+    /// `leaf_hashes` is empty if the sender lacks them.
+    LeafHashes {
+        slice: crate::state::SliceId,
+        leaf_hashes: bytes::Bytes,
+    },
 }
 
 /// The content of a variant that only keeps the indexes of the later ones. Decoding it fails.

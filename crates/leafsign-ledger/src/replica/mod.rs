@@ -28,6 +28,7 @@ mod job_queues;
 mod key_builds;
 mod known_replicas;
 mod leader;
+mod leaf_routing;
 mod maintenance;
 mod maintenance_routing;
 mod marks;
@@ -79,7 +80,9 @@ use self::job_queues::JobQueues;
 use self::key_builds::KeyBuilds;
 use self::known_replicas::KnownReplicas;
 use self::leader::Leader;
-use self::maintenance::{Checkpoints, DiskMonitor, Exports, LogErasure, PrefixVerification, Scrub};
+use self::maintenance::{
+    Checkpoints, DiskMonitor, Exports, LeafReviews, LogErasure, PrefixVerification, Scrub,
+};
 use self::marks::Marks;
 use self::messages::{MAX_ENTRY_BYTES, PeerFrame, PeerMessage};
 use self::operator::AwaitedEpoch;
@@ -154,6 +157,7 @@ pub struct Replica {
     exports: Exports,
     history_copy: HistoryCopy,
     scrub: Scrub,
+    leaf_reviews: LeafReviews,
     /// `None` until the applied state has a prefix that needs a verification.
     prefix: Option<PrefixVerification>,
     disk_monitor: DiskMonitor,
@@ -218,6 +222,7 @@ impl Replica {
                 summary.partial_copy,
                 config.max_history_rate,
             ),
+            leaf_reviews: LeafReviews::default(),
             prefix: None,
             disk_monitor: DiskMonitor::new(config.min_free_bytes),
             jobs: JobQueues::default(),
@@ -386,6 +391,7 @@ impl Replica {
         self.poll_catch_up(actions);
         self.poll_scrub(actions);
         self.poll_prefix(actions);
+        self.poll_leaf_hashes(actions);
         self.replace_fenced_head();
         self.log_incarnations();
         self.check_group();

@@ -90,6 +90,10 @@ impl Replica {
             PeerMessage::HistoryRequest { sequence, request } => {
                 self.answer_history_request(from, sequence, request, actions)
             }
+            PeerMessage::FetchLeafHashes(slice) => self.read_leaf_hashes(from, slice, actions),
+            PeerMessage::LeafHashes { slice, leaf_hashes } => {
+                self.store_leaf_hashes(slice, leaf_hashes, actions)
+            }
             PeerMessage::CopyReply(frame) => self.handle_copy_reply(frame, actions),
         }
     }

@@ -86,7 +86,8 @@ impl Replica {
             }
             SignerMessage::FetchTree { tree_id, claim } => Read::Tree { to, tree_id, claim },
             SignerMessage::FetchLeaves { tree_id, subtrees } => {
-                Read::Leaves { to, tree_id, subtrees }
+                let can_compute = !self.signers.has_wire_version_5(to);
+                Read::Leaves { to, tree_id, subtrees, can_compute }
             }
             SignerMessage::ReportLeaf { tree_id, leaf_index } => {
                 Read::CheckLeaf { to, tree_id, leaf_index }

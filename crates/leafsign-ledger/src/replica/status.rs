@@ -131,8 +131,9 @@ impl Replica {
                 self.answer_caller(caller, Ok(OperatorReply::Status(status)), actions)
             }
             StatusRecipient::Metrics => {
-                let (keys, filter_bytes, stages) = Default::default();
-                let metrics = Metrics { status: *status, keys, filter_bytes, stages };
+                let (keys, omitted_key_count, filter_bytes, stages) = Default::default();
+                let metrics =
+                    Metrics { status: *status, keys, omitted_key_count, filter_bytes, stages };
                 actions.push(Action::Metrics(Box::new(metrics)));
             }
         }

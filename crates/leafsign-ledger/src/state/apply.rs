@@ -8,11 +8,12 @@ use sha2::{Digest, Sha256};
 
 use super::check::{ApplyError, CheckFailure, ensure};
 use super::decision::{
-    AdminEvent, Answer, Batch, Change, Decision, NewKey, SignItem, TeamChange, TreeUpload,
+    AdminEvent, Answer, Batch, Change, Decision, NewKey, SignItem, SliceId, TeamChange, TreeUpload,
 };
 use super::effects::{Effects, Reply};
 use super::limits::truncate_description;
 use super::records::{BlobKind, Records};
+use super::slice::TreeSlice;
 use super::{Key, KeyIndex, LedgerState, Session, Team, TokenCreation, TokenProfile};
 use crate::consensus::Entry;
 use crate::storage::{MAX_BLOB_LEN, StorageError};
@@ -238,11 +239,15 @@ impl LedgerState {
                 self.upload.push(bytes);
             }
             Decision::StoreSlice { key_index, tree_index, slice_index } => {
-                let slice = self.take_upload()?.slices.pop().ok_or(CheckFailure::UnknownSubject)?;
-                let key = self.get_key_mut(key_index)?;
-                ensure(key.needs_slice(tree_index, slice_index), CheckFailure::DuplicateSubject)?;
-                let offset = key.get_layout().append_slice(&slice, records)?;
-                key.store_slice(tree_index, slice_index, offset, clock.index);
+                let slice = self.take_slice()?;
+                self.store_slice(SliceId { key_index, tree_index, slice_index }, &slice, records)?
+            }
+            Decision::ReleaseLeafHashes(slices) => {
+                slices.into_iter().try_for_each(|slice| self.leaf_hashes.release_slice(slice))?
+            }
+            Decision::ArchiveLeafHashes(slice_id) => {
+                let slice = self.take_slice()?;
+                self.archive_leaf_hashes(slice_id, &slice, records)?
             }
             Decision::StoreCertificate { key_index, tree_index, certificate } => {
                 let key = self.get_key_mut(key_index)?;
@@ -518,6 +523,10 @@ impl LedgerState {
             key.store_tree(0, offsets.collect::<Result<_, _>>()?, self.header.clock.index);
         }
         Ok(self.add_key(key))
+    }
+
+    fn take_slice(&mut self) -> Result<TreeSlice, CheckFailure> {
+        self.take_upload()?.slices.pop().ok_or(CheckFailure::UnknownSubject)
     }
 
     fn take_upload(&mut self) -> Result<TreeUpload, CheckFailure> {

@@ -190,6 +190,18 @@ pub enum Decision {
     },
     RewrapSeeds(Box<SeedRewrapping>),
     PlaceStores(Box<StorePlacement>),
+    /// The seed gives these slices' leaf hashes, so the replicas delete them once their trees are spent.
+    /// Since cluster version 5.
+    ReleaseLeafHashes(Vec<SliceId>),
+    /// Takes the upload, which has this wrongly built slice. Since cluster version 5.
+    ArchiveLeafHashes(SliceId),
+}
+
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub struct SliceId {
+    pub key_index: KeyIndex,
+    pub tree_index: u32,
+    pub slice_index: u32,
 }
 
 /// What the copies of one change have in common.
@@ -538,6 +550,7 @@ impl Decision {
             | Self::RecordSkippedRanges(_)
             | Self::CoverSeals(_) => 4,
             Self::SupplyCertificateHashes(_) | Self::AcceptLostRecords { .. } => 5,
+            Self::ReleaseLeafHashes(_) | Self::ArchiveLeafHashes(_) => 5,
             Self::SetSectors(_) | Self::SetReplicaChanges { .. } => 5,
         }
     }

@@ -199,6 +199,7 @@ pub fn decode_state(bytes: &[u8], version: u32) -> Result<LedgerState, DecodeErr
         key_ids: version_2.key_ids,
         tree_blocks: version_3.tree_blocks,
         certificate_hashes: Default::default(),
+        leaf_hashes: Default::default(),
         upload: version_2.upload,
         sessions: version_2.sessions,
         teams: version_2.teams,

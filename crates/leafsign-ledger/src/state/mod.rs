@@ -27,6 +27,7 @@ mod key;
 mod key_import;
 mod key_rotation;
 mod layouts;
+mod leaf_hashes;
 mod leaves;
 pub mod limits;
 mod lookups;
@@ -78,14 +79,16 @@ pub use self::decision::access::{
 pub use self::decision::{
     AcceptedMark, AdminEvent, Answer, Batch, CertificateHash, Change, Decision, EpochCause,
     EpochStart, HashedTrees, KeyIndex, KeyPolicy, KeyRotation, NewKey, OperationKey, Origin,
-    PrefixAnchor, PrefixAnchoring, Restore, Seal, SeedRewrapping, SignBatch, SignItem, StateDigest,
-    Suspension, TeamChange, TokenLogin, TreeHashes, TreeUpload, Verdict, WrappingKeyId,
+    PrefixAnchor, PrefixAnchoring, Restore, Seal, SeedRewrapping, SignBatch, SignItem, SliceId,
+    StateDigest, Suspension, TeamChange, TokenLogin, TreeHashes, TreeUpload, Verdict,
+    WrappingKeyId,
 };
 pub use self::effects::{Effects, Reply, SignedItem};
 pub use self::hashed_map::HashedMap;
 pub use self::history::History;
 pub use self::key::{Key, KeyIdentity, Tree};
 use self::layouts::LAST_LAYOUT_VERSION;
+pub use self::leaf_hashes::{LeafHashes, LeafLocation, LeafLocations};
 pub use self::leaves::Leaves;
 pub use self::lookups::{AcceptedLosses, Lookup};
 pub use self::operations::Operations;
@@ -136,6 +139,7 @@ pub struct LedgerState {
     pub key_ids: Arc<HashedMap<KeyId, KeyIndex>>,
     pub tree_blocks: TreeBlocks,
     pub certificate_hashes: CertificateHashes,
+    pub leaf_hashes: LeafHashes,
     /// The fragments of the [`TreeUpload`] that the next slice or key takes.
     pub upload: Vec<Bytes>,
     pub sessions: Arc<Sessions>,

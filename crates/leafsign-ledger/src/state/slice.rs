@@ -1,17 +1,19 @@
 //! A slice of a signing tree: the unit in which trees are built, committed and stored.
 //!
-//! In the archive a slice is one blob of subtree roots, then one blob of leaf hashes per subtree.
+//! In the archive a slice is one blob of subtree roots, then one blob of leaf hashes per subtree,
+//! unless those are in a local file (`leaf_hashes.rs`).
 //! The summary of a tree is the concatenation of its slices' roots.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use leafsign_lms::{Subtree, TreeParams};
+use leafsign_protocol::TreeId;
 use leafsign_protocol::signer::has_stored_leaves;
 use serde::{Deserialize, Serialize};
 
 use super::records::{BlobKind, Records};
-use crate::storage::{ArchiveReader, StorageError};
+use crate::storage::{ArchiveReader, SliceAddress, StorageError};
 
 /// Leaves in one slice, as a power of two: about half a second of one core for W8.
 const SLICE_HEIGHT: u8 = 12;
@@ -75,6 +77,13 @@ impl SliceLayout {
             records.append_blob(BlobKind::Leaves, hashes)?;
         }
         Ok(offset)
+    }
+
+    /// Returns where a local file has the leaf hashes of the slice whose roots are at `slice_offset`.
+    pub fn get_address(self, tree_id: TreeId, slice_index: u32, slice_offset: u64) -> SliceAddress {
+        let (subtrees, subtree_len) =
+            (self.locate_subtrees(slice_index), self.get_subtree_leaves_len());
+        SliceAddress { tree_id, slice_offset, subtrees, subtree_len }
     }
 
     /// Returns the leaf hashes of `subtrees`, up to the end of the first one's slice, which is at

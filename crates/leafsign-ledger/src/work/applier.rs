@@ -72,7 +72,8 @@ pub enum ApplyTask {
 #[derive(Debug)]
 pub enum Read {
     Tree { to: ConnectionId, tree_id: TreeId, claim: TreeClaim },
-    Leaves { to: ConnectionId, tree_id: TreeId, subtrees: Range<u32> },
+    Leaves { to: ConnectionId, tree_id: TreeId, subtrees: Range<u32>, can_compute: bool },
+    LeafHashes(Box<super::LeafTask>),
     CheckLeaf { to: ConnectionId, tree_id: TreeId, leaf_index: TreeLeafIndex },
     CheckTree(TreeId),
     Certify(Vec<TreeId>),
@@ -141,6 +142,7 @@ impl Applier {
             checkpoint_file: Mutex::new(CheckpointFile { generation, checkpoint }),
             computed_summaries: Default::default(),
             tree_searches: Default::default(),
+            leaf_files: archive.get_leaf_files().clone(),
         });
         let (rates, slot) = (KeyRates::new(&state), config.slot);
         let max_version = config.max_cluster_version;
@@ -499,7 +501,10 @@ impl Applier {
     fn start_read(&mut self, read: Read) -> Result<Option<Job>, ReplicaError> {
         Ok(match read {
             Read::Tree { to, tree_id, claim } => self.read_tree(to, tree_id, &claim)?,
-            Read::Leaves { to, tree_id, subtrees } => self.read_leaves(to, tree_id, subtrees),
+            Read::Leaves { to, tree_id, subtrees, can_compute } => {
+                self.read_leaves(to, tree_id, subtrees, can_compute)
+            }
+            Read::LeafHashes(task) => Some(task.create_job(&self.state)),
             Read::CheckLeaf { to, tree_id, leaf_index } => self.check_leaf(to, tree_id, leaf_index),
             Read::CheckTree(tree_id) => self.check_tree(tree_id),
             Read::Certify(tree_ids) => Some(self.certify_trees(tree_ids)),
@@ -534,6 +539,7 @@ impl Read {
                 JobQueueKind::Export
             }
             Self::Status { .. } | Self::PublicKey(_) => JobQueueKind::Describe,
+            Self::LeafHashes(task) => task.get_queue_kind(),
             Self::Prefix { .. } => JobQueueKind::Build,
             Self::SaveTailIndex => JobQueueKind::Checkpoint,
         }

@@ -70,7 +70,10 @@ fn hash_trees(
         if hashes.len() == max_count {
             return Ok((hashes, index, index));
         }
-        match StoredTree::new(&key.identity, index, &tree).read_verified_certificate(context) {
+        let locations = state.locate_leaf_hashes(key_index, index);
+        match StoredTree::new(&key.identity, index, &tree, locations)
+            .read_verified_certificate(context)
+        {
             Ok(certificate) => {
                 hashes.push((index, CertificateHash::from_certificate(&certificate)))
             }

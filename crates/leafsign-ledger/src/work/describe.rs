@@ -134,7 +134,9 @@ impl Applier {
                     let keys =
                         if is_ready { snapshot.describe_reported_keys() } else { Vec::new() };
                     let filter_bytes = Some(context.get_archive().get_filter_len());
+                    let key_count = if is_ready { snapshot.state.keys.len() } else { 0 };
                     JobOutput::Metrics(Box::new(Metrics {
+                        omitted_key_count: (key_count - keys.len()) as u64,
                         keys,
                         filter_bytes,
                         status: *status,

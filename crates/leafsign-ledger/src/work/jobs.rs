@@ -16,7 +16,7 @@ use super::computed_summaries::ComputedSummaries;
 use super::tree_search::TreeSearches;
 use crate::ReplicaError;
 use crate::state::{HashedTrees, KeyIndex, StateDigest};
-use crate::storage::{ArchiveReader, Fetch, FileSystem, PartialCopy, ScrubCursor};
+use crate::storage::{ArchiveReader, Fetch, FileSystem, LeafFiles, PartialCopy, ScrubCursor};
 use crate::vault::{GeneratedKey, KeyEncryptionKey, PartialKey};
 
 /// A pool of threads with its own bounded queue, so that no kind of work starves another.
@@ -39,6 +39,8 @@ pub enum JobQueueKind {
     /// Storing what a partial archive has fetched.
     Fetch,
     Checkpoint,
+    /// The check of built slices, which may wait for an idle core.
+    Idle,
 }
 
 /// The signer's submission that a reply answers.
@@ -67,6 +69,8 @@ pub struct Metrics {
     pub status: ReplicaStatus,
     /// Empty unless the replica is ready: it reports no figure that it cannot confirm (I6).
     pub keys: Vec<KeyStatus>,
+    /// The keys beyond the limit of `keys`.
+    pub omitted_key_count: u64,
     /// Memory of the archive's request filters; `None` while the replica is stalled.
     pub filter_bytes: Option<u64>,
     /// The driver adds these.
@@ -103,6 +107,7 @@ pub struct JobContext {
     pub(super) checkpoint_file: Mutex<CheckpointFile>,
     pub(super) computed_summaries: ComputedSummaries,
     pub(super) tree_searches: TreeSearches,
+    pub(super) leaf_files: Arc<LeafFiles>,
 }
 
 /// What the checkpoint file holds. Exports use this copy, so damage to the file does not stop them.
@@ -141,6 +146,7 @@ pub enum JobOutput {
         hashed_trees: Vec<HashedTrees>,
         next_cursor: Option<TreeCursor>,
     },
+    Leaves(super::LeafOutput),
     KeyAdvanced {
         operation_id: u128,
         key: Box<PartialKey>,
@@ -202,7 +208,7 @@ pub enum JobOutput {
 }
 
 impl JobQueueKind {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Tree,
         Self::Hash,
         Self::Describe,
@@ -212,12 +218,13 @@ impl JobQueueKind {
         Self::Scrub,
         Self::Fetch,
         Self::Checkpoint,
+        Self::Idle,
     ];
 
     pub fn get_thread_count(self) -> usize {
         match self {
             Self::Export => 4,
-            Self::Scrub | Self::Fetch | Self::Checkpoint => 1,
+            Self::Scrub | Self::Fetch | Self::Checkpoint | Self::Idle => 1,
             _ => 2,
         }
     }
@@ -229,7 +236,7 @@ impl JobQueueKind {
             Self::Describe => 1024,
             Self::Hash | Self::Build => 64,
             // The replica queues these itself.
-            Self::Search | Self::Scrub | Self::Fetch => self.get_thread_count(),
+            Self::Search | Self::Scrub | Self::Fetch | Self::Idle => self.get_thread_count(),
             Self::Checkpoint => usize::MAX,
         }
     }

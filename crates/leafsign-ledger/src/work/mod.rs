@@ -19,6 +19,7 @@ mod describe;
 mod describe_approvals;
 mod history;
 mod jobs;
+mod leaf_hashes;
 mod log_writer;
 mod lookahead;
 mod prefix;
@@ -44,6 +45,7 @@ pub use self::jobs::{
     Caller, ExchangeResult, Job, JobContext, JobOutput, JobQueueKind, Metrics, StatusRecipient,
     TreeCursor, Waiter,
 };
+pub use self::leaf_hashes::{LeafOutput, LeafTask, SliceCheck};
 pub use self::log_writer::{LogTask, LogWriter};
 pub use self::prefix::{PrefixCheck, PrefixResult, PrefixTask};
 pub use self::public_keys::PublicKeyQuery;

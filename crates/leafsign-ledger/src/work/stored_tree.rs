@@ -13,7 +13,9 @@ use super::jobs::JobContext;
 use super::slice_reader::SliceReader;
 use super::tree_search::{FoundRecords, TreeSearch};
 use crate::ReplicaError;
-use crate::state::{HashLocation, KeyIdentity, SliceLayout, Tree, TreeBlock};
+use crate::state::{
+    HashLocation, KeyIdentity, KeyIndex, LeafLocations, LedgerState, SliceLayout, Tree, TreeBlock,
+};
 use crate::storage::StorageError;
 
 /// What a job needs to read a built tree.
@@ -22,6 +24,7 @@ pub(super) struct StoredTree {
     pub tree_index: u32,
     pub key: KeyIdentity,
     pub hash_location: HashLocation,
+    leaf_locations: LeafLocations,
     /// `None` for a slice whose offset is lost.
     slice_offsets: Vec<Option<u64>>,
     certificate_offset: Option<u64>,
@@ -30,15 +33,41 @@ pub(super) struct StoredTree {
 }
 
 impl StoredTree {
-    pub fn new(key: &KeyIdentity, tree_index: u32, tree: &Tree) -> Self {
+    pub fn new(
+        key: &KeyIdentity,
+        tree_index: u32,
+        tree: &Tree,
+        leaf_locations: LeafLocations,
+    ) -> Self {
         Self {
             tree_index,
             key: key.clone(),
             hash_location: HashLocation::default(),
+            leaf_locations,
             slice_offsets: tree.slice_offsets.iter().copied().map(Some).collect(),
             certificate_offset: tree.certificate_offset,
             lost_block_offset: None,
         }
+    }
+
+    /// Returns a tree that the state has, and that may be unfinished.
+    pub fn from_state(state: &LedgerState, key_index: KeyIndex, tree_index: u32) -> Option<Self> {
+        let (key, locations) =
+            (state.get_key(key_index), state.locate_leaf_hashes(key_index, tree_index));
+        if let Some(tree) = key.trees.get(&tree_index) {
+            return Some(Self::new(&key.identity, tree_index, tree, locations));
+        }
+        let offsets = key.partial_trees.get(&tree_index)?;
+        let slice_indexes = 0..key.get_layout().get_slice_count();
+        let tree = Tree { slice_offsets: [].into(), built_index: 0, certificate_offset: None };
+        Some(Self {
+            slice_offsets: slice_indexes.map(|index| offsets.get(&index).copied()).collect(),
+            ..Self::new(&key.identity, tree_index, &tree, locations)
+        })
+    }
+
+    pub fn has_slice(&self, slice_index: u32) -> bool {
+        self.slice_offsets.get(slice_index as usize).is_some_and(Option::is_some)
     }
 
     /// Returns a lower tree whose offsets were in the lost `block`. The seed and the certificate's hash
@@ -46,6 +75,7 @@ impl StoredTree {
     pub fn recover_offsets(
         context: &JobContext,
         (key, tree_index, hash_location): (KeyIdentity, u32, HashLocation),
+        leaf_locations: LeafLocations,
         block: TreeBlock,
         previous_block: Option<TreeBlock>,
     ) -> Result<Option<Self>, ReplicaError> {
@@ -55,6 +85,7 @@ impl StoredTree {
             tree_index,
             key,
             hash_location,
+            leaf_locations,
             slice_offsets: vec![None; slice_count],
             certificate_offset: None,
             lost_block_offset: Some(block.offset),
@@ -187,11 +218,14 @@ impl StoredTree {
         context: &JobContext,
         secret: &'a TreeSecret,
     ) -> SliceReader<'a> {
+        let tree_id = TreeId { key_id: self.key.id, tree_index: self.tree_index };
         SliceReader {
             archive: context.get_archive(),
             secret,
             slice_offsets: &self.slice_offsets,
             block_offset: self.lost_block_offset.unwrap_or_default(),
+            leaf_locations: &self.leaf_locations,
+            leaf_files: Some((context.leaf_files.clone(), tree_id)),
         }
     }
 
@@ -236,7 +270,7 @@ impl StoredTree {
     }
 
     /// Returns the stored leaf hashes of `subtrees`, or else the seed's. Fails with `DamagedRecord` if
-    /// those of a faulty builder are lost.
+    /// those of a faulty builder are lost. Returns none if they are released and deleted.
     pub fn read_leaf_hashes(
         &self,
         context: &JobContext,
@@ -249,6 +283,18 @@ impl StoredTree {
             }
             result => result?,
         })
+    }
+
+    /// Returns the seed's leaf hashes of one subtree, for a signer that cannot compute them instead.
+    pub fn compute_subtree(
+        &self,
+        context: &JobContext,
+        index: u32,
+    ) -> Result<Vec<u8>, ReplicaError> {
+        let secret = context.key_encryption_key.derive_signing_tree(&self.key, self.tree_index)?;
+        let subtree = (index < secret.params().subtree_count())
+            .then(|| Subtree::compute(&secret, index, Checkpoints::None));
+        Ok(subtree.map(|it| it.leaf_hashes().to_vec()).unwrap_or_default())
     }
 
     /// Returns what [`SliceReader::read_leaf_hashes`] would, or `None` if a builder was faulty. The signer

@@ -11,7 +11,9 @@ use super::applier::Applier;
 use super::jobs::{Job, JobContext, JobOutput, JobQueueKind};
 use super::stored_tree::StoredTree;
 use crate::ReplicaError;
-use crate::state::TreeLocation;
+use crate::state::{
+    HashLocation, KeyIdentity, KeyIndex, LeafLocations, LedgerState, TreeBlock, TreeLocation,
+};
 use crate::storage::StorageError;
 use crate::vault::{KeySource, PartialKey};
 
@@ -61,7 +63,8 @@ impl Applier {
     /// Finds whether this archive has lost the root of a tree that can be skipped, or the leaf hashes of a
     /// faulty subtree with an unspent leaf.
     pub(super) fn check_tree(&self, tree_id: TreeId) -> Option<Job> {
-        let (key, tree_index) = (self.state.find_key_by_id(tree_id.key_id)?, tree_id.tree_index);
+        let key_index = *self.state.key_ids.get(&tree_id.key_id)?;
+        let (key, tree_index) = (self.state.get_key(key_index), tree_id.tree_index);
         // A partial archive cannot show that a record is lost.
         if !key.can_skip_tree(tree_index)
             || self.archive.create_reader().find_partial_copy().is_some()
@@ -70,7 +73,7 @@ impl Applier {
         }
         let job = match key.trees.get(&tree_index) {
             Some(tree) if tree.certificate_offset.is_none() => {
-                let tree = StoredTree::new(&key.identity, tree_index, tree);
+                let tree = StoredTree::from_state(&self.state, key_index, tree_index)?;
                 Job::new(JobQueueKind::Tree, move |context| {
                     let vault = &context.key_encryption_key;
                     tree.read_summary(context, &vault.derive_signing_tree(&tree.key, tree_index)?)?;
@@ -100,15 +103,20 @@ impl Applier {
         Some(job.report_damage_as(JobOutput::TreeLost(tree_id)).discard_output_if_busy())
     }
 
+    /// Replies without hashes if they are deleted, and the signer `can_compute` them.
     pub(super) fn read_leaves(
         &self,
         to: ConnectionId,
         tree_id: TreeId,
         subtrees: Range<u32>,
+        can_compute: bool,
     ) -> Option<Job> {
         let job = self.create_tree_job(JobQueueKind::Tree, tree_id, move |tree, context| {
             let first_subtree = subtrees.start;
-            let leaf_hashes = tree.read_leaf_hashes(context, subtrees)?.into();
+            let leaf_hashes = match tree.read_leaf_hashes(context, subtrees)? {
+                hashes if can_compute || !hashes.is_empty() => hashes.into(),
+                _ => tree.compute_subtree(context, first_subtree)?.into(),
+            };
             let message = Box::new(ReplicaMessage::Leaves { tree_id, first_subtree, leaf_hashes });
             Ok(JobOutput::TreeData { to, message })
         });
@@ -139,9 +147,10 @@ impl Applier {
     pub(super) fn certify_trees(&self, tree_ids: Vec<TreeId>) -> Job {
         let accepted_index = self.state.header.get_accepted_index();
         let find_tree = |TreeId { key_id, tree_index }| {
-            let key = self.state.find_key_by_id(key_id)?;
-            key.is_certifiable(tree_index, accepted_index)
-                .then(|| StoredTree::new(&key.identity, tree_index, &key.trees[&tree_index]))
+            let key_index = *self.state.key_ids.get(&key_id)?;
+            StoredTree::from_state(&self.state, key_index, tree_index).filter(|_| {
+                self.state.get_key(key_index).is_certifiable(tree_index, accepted_index)
+            })
         };
         let trees: Vec<_> =
             tree_ids.into_iter().map(|tree_id| (tree_id, find_tree(tree_id))).collect();
@@ -164,31 +173,12 @@ impl Applier {
         run: impl FnOnce(StoredTree, &JobContext) -> Result<JobOutput, ReplicaError> + Send + 'static,
     ) -> Option<Job> {
         let key_index = *self.state.key_ids.get(&key_id)?;
-        let location = self.state.locate_certified_tree(key_index, tree_index)?;
-        let key = self.state.get_key(key_index).identity.clone();
-        let hash_location = self.state.locate_certificate_hash(key_index, tree_index);
-        let previous_block = self.state.tree_blocks.find_before(key_index, tree_index);
+        let source = TreeSource::from_certified(&self.state, key_index, tree_index)?;
         Some(Job::new(queue_kind, move |context| {
-            let archive = context.get_archive();
-            let tree = match (location.read_tree(&archive), &location) {
-                (
-                    Err(error @ StorageError::DamagedRecord { .. }),
-                    &TreeLocation::Block { block, .. },
-                ) if archive.is_lost(block.offset) => {
-                    let identity = (key, tree_index, hash_location);
-                    StoredTree::recover_offsets(context, identity, block, previous_block)?
-                        .ok_or(error)?
-                }
-                (result, _) => {
-                    let Some(tree) = result? else { return Ok(JobOutput::None) };
-                    let mut tree = StoredTree::new(&key, tree_index, &tree);
-                    tree.hash_location = hash_location;
-                    tree
-                }
-            };
+            let Some(tree) = source.open_tree(context)? else { return Ok(JobOutput::None) };
             run(tree, context).inspect_err(|error| {
                 if error.is_damaged_record() {
-                    location.suspect_block(&archive);
+                    source.location.suspect_block(&context.get_archive());
                 }
             })
         }))
@@ -216,6 +206,56 @@ impl Applier {
                 }
                 Ok(false)
             }
+        }
+    }
+}
+
+/// What the state knows of a tree that can sign.
+pub(super) struct TreeSource {
+    key: KeyIdentity,
+    tree_index: u32,
+    location: TreeLocation,
+    hash_location: HashLocation,
+    leaf_locations: LeafLocations,
+    previous_block: Option<TreeBlock>,
+}
+
+impl TreeSource {
+    /// Returns `None` if the state shows that the tree cannot sign.
+    pub fn from_certified(
+        state: &LedgerState,
+        key_index: KeyIndex,
+        tree_index: u32,
+    ) -> Option<Self> {
+        Some(Self {
+            location: state.locate_certified_tree(key_index, tree_index)?,
+            key: state.get_key(key_index).identity.clone(),
+            tree_index,
+            hash_location: state.locate_certificate_hash(key_index, tree_index),
+            leaf_locations: state.locate_leaf_hashes(key_index, tree_index),
+            previous_block: state.tree_blocks.find_before(key_index, tree_index),
+        })
+    }
+
+    /// Returns `None` if the tree's block shows that it cannot sign.
+    pub fn open_tree(&self, context: &JobContext) -> Result<Option<StoredTree>, ReplicaError> {
+        let (archive, locations) = (context.get_archive(), self.leaf_locations.clone());
+        match (self.location.read_tree(&archive), &self.location) {
+            (
+                Err(error @ StorageError::DamagedRecord { .. }),
+                &TreeLocation::Block { block, .. },
+            ) if archive.is_lost(block.offset) => {
+                let identity = (self.key.clone(), self.tree_index, self.hash_location.clone());
+                let previous = self.previous_block;
+                let tree =
+                    StoredTree::recover_offsets(context, identity, locations, block, previous)?;
+                Ok(Some(tree.ok_or(error)?))
+            }
+            (result, _) => Ok(result?.map(|tree| {
+                let mut tree = StoredTree::new(&self.key, self.tree_index, &tree, locations);
+                tree.hash_location = self.hash_location.clone();
+                tree
+            })),
         }
     }
 }

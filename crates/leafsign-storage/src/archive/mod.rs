@@ -67,7 +67,7 @@ use self::segments::Segments;
 pub use self::synthetic::SyntheticHistory;
 use self::writer::Writer;
 use super::error::ensure_argument;
-use super::{FileSystem, Result, StorageError, StorageOptions, SyncJob};
+use super::{FileSystem, LeafFiles, Result, StorageError, StorageOptions, SyncJob};
 
 /// The bytes and offsets of the records depend only on the sequence of appends.
 pub struct Archive {
@@ -75,6 +75,7 @@ pub struct Archive {
     /// Lookups load filters, and resume indexing after a repair.
     index: Mutex<RequestIndex>,
     reader: ArchiveReader,
+    leaf_files: Arc<LeafFiles>,
     options: StorageOptions,
     history_hash: Option<HistoryHash>,
 }
@@ -89,6 +90,7 @@ impl Archive {
         options: &StorageOptions,
         len: u64,
     ) -> Result<Self> {
+        let leaf_files = Arc::new(LeafFiles::open(file_system.clone())?);
         let segments = Arc::new(Segments::new(file_system, options.archive_segment_len));
         segments.remote.load_manifest(len, Self::is_index_file)?;
         migration::migrate_single_file(&segments, len)?;
@@ -105,6 +107,7 @@ impl Archive {
             writer,
             index,
             reader: ArchiveReader { catalog },
+            leaf_files,
             options: options.clone(),
             history_hash: None,
         };
@@ -119,6 +122,7 @@ impl Archive {
             || segments::parse_file_name(name).is_some()
             || name.starts_with(remote::file::MANIFEST_NAME)
             || Self::is_index_file(name)
+            || LeafFiles::is_own_file(name)
     }
 
     /// Returns whether the file `name` is an index, which the records determine.
@@ -302,9 +306,10 @@ impl Archive {
         self.flush()?;
         self.reader.catalog.checksums.record_checkpoint_len(self.len());
         let (job, catalog) = (self.writer.create_sync_job(), self.reader.catalog.clone());
-        let tail_job = self.create_tail_job();
+        let (tail_job, leaf_files) = (self.create_tail_job(), self.leaf_files.clone());
         Ok(SyncJob::new(move || {
             job.run()?;
+            leaf_files.sync()?;
             catalog.checksums.write_file()?;
             tail_job.run()
         }))
@@ -343,6 +348,10 @@ impl Archive {
     /// It reloads the index, so it can take as long as `open`.
     pub fn truncate(&mut self, len: u64) -> Result<()> {
         ensure_argument!(len <= self.len(), "len {len} exceeds the archive's {}", self.len());
+        // The next history can have other trees.
+        for tree_id in self.leaf_files.list_trees().into_iter().filter(|_| len == 0) {
+            self.leaf_files.remove_tree(tree_id)?;
+        }
         if len == self.len() {
             return self.create_sync_job()?.run();
         }
@@ -351,6 +360,11 @@ impl Archive {
         self.writer.truncate(len)?;
         *index = RequestIndex::open(self.reader.catalog.clone(), &self.options, &self.writer)?;
         Ok(())
+    }
+
+    /// [`Self::create_sync_job`] makes these durable too.
+    pub fn get_leaf_files(&self) -> &Arc<LeafFiles> {
+        &self.leaf_files
     }
 
     pub fn create_reader(&self) -> ArchiveReader {

@@ -171,7 +171,27 @@ impl World {
         })
     }
 
+    /// Returns the indexes of the trees of the key `key_name` whose leaf hashes have a file on `slot`.
+    pub fn list_leaf_files(&self, slot: Slot, key_name: &str) -> Vec<u32> {
+        let process = self.replicas[&NodeId::Replica(slot)].process.as_ref();
+        let applier = &process.expect("it runs").workers.applier;
+        let state = applier.get_state();
+        let key_id = state.get_key(state.find_key(key_name).expect("the key exists")).identity.id;
+        let tree_ids = applier.get_archive().get_leaf_files().list_trees().into_iter();
+        tree_ids.filter(|it| it.key_id == key_id).map(|it| it.tree_index).collect()
+    }
+
+    pub fn remove_leaf_files(&mut self, slots: &[Slot]) -> Result<(), StorageError> {
+        for replica in self.replicas.values().filter(|replica| slots.contains(&replica.slot)) {
+            let mut names = replica.disk.list_files()?;
+            names.retain(|name| leafsign_ledger::storage::LeafFiles::is_own_file(name));
+            names.iter().try_for_each(|name| replica.disk.remove_file(name))?;
+        }
+        Ok(())
+    }
+
     /// Flips a bit of each blob of `blob_kinds` on every replica. All must be running and intact.
+    /// With [`BlobKind::Leaves`], it also removes the files of leaf hashes.
     pub fn damage_blobs(&mut self, blob_kinds: &[BlobKind]) -> Result<(), StorageError> {
         self.damage_replica_blobs(&self.list_slots(), blob_kinds)
     }
@@ -192,6 +212,9 @@ impl World {
         slots: &[Slot],
         blob_kinds: &[BlobKind],
     ) -> Result<(), StorageError> {
+        if blob_kinds.contains(&BlobKind::Leaves) {
+            self.remove_leaf_files(slots)?;
+        }
         self.damage_selected_blobs(slots, |offset, kind| {
             offset >= min_offset && blob_kinds.iter().any(|blob_kind| kind == *blob_kind as u8)
         })

@@ -1,6 +1,7 @@
 //! Damage on every replica costs only the requests whose records no replica has.
 
 mod certificates;
+mod leaf_hashes;
 mod lost_indexes;
 mod partitions;
 
@@ -755,12 +756,16 @@ fn answers_retries_after_each_replica_has_overwritten_another_binding() {
 fn misplaced_leaf_hashes_change_no_retry() {
     assert_passes(&create_checkpointing_settings(), |world| {
         choose_home(world, 1)?;
-        let requests = sign_requests::<40>(world)?;
+        // Only a key's first tree has its hashes in the archive. Those of `MAIN_KEY` overwrite this key's.
+        create_key(world, "other", "h5w2/h5w2")?;
+        let requests = [(); 20].map(|()| world.create_sign_request("other"));
+        requests.iter().try_for_each(|request| assert_signed(world, request))?;
+        world.run_for(2000)?;
         world.misplace_leaf_hashes(rank_slots(world)[1]).unwrap();
         kill(world, vec![NodeId::Signer(0)], 0);
         world.run_for(500)?;
         requests.iter().try_for_each(|request| assert_signed(world, request))?;
-        assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
+        assert_eq!(get_key_status(world, "other")?.skipped, 0);
         Ok(())
     });
 }

@@ -97,6 +97,7 @@ pub fn render_metrics(metrics: &Metrics, host: &SystemHost, credentials: &Creden
     let skewed_count =
         status.clock_offsets_ms.len() as u64 + count_signers(|s| s.clock_offset_ms.is_some());
     add_gauge("skewed_nodes", "Nodes whose clocks differ too much from its own", skewed_count);
+    add_gauge("omitted_keys", "Keys that have no series here", metrics.omitted_key_count);
     if let Some(filter_bytes) = metrics.filter_bytes {
         add_gauge("archive_filter_bytes", "Memory of the request filters", filter_bytes);
     }

@@ -2,6 +2,7 @@
 
 mod ageing;
 mod contexts;
+mod leaf_hashes;
 mod lost_records;
 mod partial_copies;
 

@@ -15,6 +15,7 @@ mod controls;
 mod entry;
 mod full_ledger;
 mod hash_supply;
+mod leaf_checks;
 mod leases;
 mod logins;
 mod lost_records;
@@ -133,6 +134,7 @@ pub struct Leader {
     revocations: Revocations,
     certification: Certification,
     hash_supply: HashSupply,
+    leaf_checks: leaf_checks::LeafChecks,
     reserving: Reserving,
     store_commands: StoreCommands,
     replica_commands: replica_commands::ReplicaCommands,
@@ -198,6 +200,7 @@ impl Leader {
             revocations: Revocations::default(),
             certification: Certification::new(&state),
             hash_supply: HashSupply::default(),
+            leaf_checks: Default::default(),
             reserving: Reserving::new(&state, context.config.policy.reserved_seconds),
             store_commands: StoreCommands::default(),
             replica_commands: Default::default(),

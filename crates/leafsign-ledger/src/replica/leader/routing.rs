@@ -15,8 +15,10 @@ use super::{
     Context, Leader, MAX_UNAPPLIED_BYTES, admin, maintenance, store_commands, tokens, trees,
 };
 use crate::replica::messages::Request;
-use crate::state::{Answer, Decision, HashedTrees, Origin, Seal, StateDigest, WrappingKeyId};
-use crate::work::{AppliedSummary, TreeCursor};
+use crate::state::{
+    Answer, Decision, HashedTrees, Origin, Seal, SliceId, StateDigest, WrappingKeyId,
+};
+use crate::work::{AppliedSummary, LeafTask, SliceCheck, TreeCursor};
 use crate::{KeyEncryptionKey, ReplicaError};
 
 /// What the replica knows of the whole cluster, for the leader's periodic decisions.
@@ -138,6 +140,16 @@ impl Leader {
         self.hash_supply.finish_job(&mut self.entry, hashed_trees, next_cursor);
     }
 
+    /// Returns the next check of built slices, if one is due. [`Self::finish_leaf_check`] must follow.
+    pub fn start_leaf_check(&mut self, archive_len: u64) -> Option<LeafTask> {
+        self.leaf_checks.start_job(&self.entry, archive_len)
+    }
+
+    pub fn finish_leaf_check(&mut self, checks: Vec<(SliceId, SliceCheck)>) {
+        let checks = if self.is_sealing() { Vec::new() } else { checks };
+        self.leaf_checks.finish_job(&mut self.entry, &mut self.uploads, checks);
+    }
+
     /// Stops deciding.
     pub fn suspect_rollback(&mut self, seal: Seal) {
         self.sealing.suspect_rollback(self.entry.get_state(), seal);
@@ -219,6 +231,7 @@ impl Leader {
             }
             Request::CreateKey(creation) => self.uploads.add_key(origin, creation),
             Request::SkipLeaves { tree_id, leaves } => {
+                self.leaf_checks.record_faulty_tree(entry, tree_id);
                 trees::skip_leaves(entry, tree_id, leaves);
                 entry.answer(origin, Answer::Operator(Ok(())));
             }
@@ -288,6 +301,11 @@ impl Leader {
                         };
                     let answer = admin::decide_key_creation(entry, &mut self.refusals, &creation);
                     self.reserving.answer_after_record_write(origin, answer);
+                }
+                Subject::FaultySlice(slice) => {
+                    if entry.get_state().leaf_hashes.is_unchecked(slice) {
+                        entry.decide(Decision::ArchiveLeafHashes(slice));
+                    }
                 }
                 Subject::Slice { key_index, tree_index, slice_index } => {
                     entry.decide(Decision::StoreSlice { key_index, tree_index, slice_index });

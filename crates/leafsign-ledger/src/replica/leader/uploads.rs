@@ -12,7 +12,7 @@ use leafsign_flow::{DelayWindow, Permit, RoundTripEstimator, StageMetrics};
 
 use super::entry::EntryBuilder;
 use crate::replica::messages::KeyCreation;
-use crate::state::{Decision, KeyIndex, Origin};
+use crate::state::{Decision, KeyIndex, Origin, SliceId};
 
 const MAX_FRAGMENT_BYTES: usize = 32 << 10;
 const MIN_WINDOW_BYTES: usize = 4 << 10;
@@ -35,6 +35,7 @@ pub(super) struct Uploads {
 #[derive(Clone, Debug)]
 pub(super) enum Subject {
     Slice { key_index: KeyIndex, tree_index: u32, slice_index: u32 },
+    FaultySlice(SliceId),
     Key(Origin, Arc<KeyCreation>),
 }
 
@@ -55,6 +56,10 @@ impl Uploads {
         upload: Bytes,
     ) {
         self.queue.push_back((Subject::Slice { key_index, tree_index, slice_index }, upload));
+    }
+
+    pub fn add_faulty_slice(&mut self, slice: SliceId, upload: Bytes) {
+        self.queue.push_back((Subject::FaultySlice(slice), upload));
     }
 
     /// An admin waits for a key, so it goes before the slices that have not started.

@@ -3,6 +3,7 @@
 mod checkpoints;
 mod disk_space;
 mod exports;
+mod leaf_reviews;
 mod log_erasure;
 mod prefix;
 mod scrub;
@@ -10,6 +11,7 @@ mod scrub;
 pub use self::checkpoints::{CheckpointEvent, Checkpoints};
 pub use self::disk_space::{DiskMonitor, FULL_BATCH_INTERVAL, is_ledger_full};
 pub use self::exports::{Chunk, ExportEvent, Exports};
+pub use self::leaf_reviews::LeafReviews;
 pub use self::log_erasure::{LogErasure, RotationEnd};
 pub use self::prefix::{PrefixEvent, PrefixReport, PrefixRequest, PrefixVerification, PrefixView};
 pub use self::scrub::{Scrub, ScrubEvent};

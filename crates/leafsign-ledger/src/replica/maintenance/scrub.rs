@@ -132,9 +132,13 @@ impl Scrub {
         offsets.filter(|offset| self.is_record_lost(*offset, sources)).collect()
     }
 
+    pub fn has_damage(&self) -> bool {
+        !self.request_counts.is_empty()
+    }
+
     /// Returns whether a record is damaged, and [`Self::is_record_lost`] holds for each that is.
     pub fn has_only_lost_records(&self, sources: &[Slot]) -> bool {
-        !self.request_counts.is_empty()
+        self.has_damage()
             && self.request_counts.keys().all(|offset| self.is_record_lost(*offset, sources))
     }
 

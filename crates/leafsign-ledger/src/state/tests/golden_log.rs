@@ -234,6 +234,17 @@ fn create_log() -> Vec<Entry> {
     fixture.apply_valid([Decision::Answer { origin: ORIGIN, answer }]);
     fixture.start_epoch(fixture.create_epoch_start(EpochCause::Automatic, vec![70]));
     fixture.apply_valid([create_tree_skip(2)]);
+    let [released, faulty] = [20, 21].map(|tree_index| {
+        fixture.build_tree(tree_index);
+        SliceId { key_index: KEY, tree_index, slice_index: 0 }
+    });
+    let [upload, _] = create_slice(faulty.tree_index, 0);
+    fixture.apply_valid([
+        Decision::ReleaseLeafHashes(vec![released]),
+        upload,
+        Decision::ArchiveLeafHashes(faulty),
+    ]);
+    fixture.assert_refused([Decision::ReleaseLeafHashes(vec![faulty])]);
     let seal = Seal::MissingMark(fixture.get_mark());
     fixture.apply_valid([Decision::Seal {
         seal,

@@ -2,7 +2,7 @@
 
 use leafsign_lms::{TreeSecret, TreeSummary, verify_lms};
 
-use crate::state::{BlobKind, Key, KeyIndex, LedgerState, Tree, TreeLocation};
+use crate::state::{BlobKind, Key, KeyIndex, LeafLocations, LedgerState, Tree, TreeLocation};
 use crate::storage::ArchiveReader;
 use crate::work::slice_reader::SliceReader;
 use crate::{KeyEncryptionKey, ReplicaError};
@@ -141,8 +141,14 @@ impl KeyCheck<'_> {
         slice_index: u32,
     ) -> Result<Vec<u8>, ReplicaError> {
         let slice_offsets = &Vec::from_iter(slice_offsets.iter().copied().map(Some));
-        let reader =
-            SliceReader { archive: self.archive.clone(), secret, slice_offsets, block_offset: 0 };
+        let reader = SliceReader {
+            archive: self.archive.clone(),
+            secret,
+            slice_offsets,
+            block_offset: 0,
+            leaf_locations: &LeafLocations::INLINE,
+            leaf_files: None,
+        };
         reader.read_leaf_hashes(self.key.get_layout().locate_subtrees(slice_index))?;
         Ok(reader.read_root_record(slice_index)?)
     }

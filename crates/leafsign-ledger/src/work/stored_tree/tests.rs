@@ -44,9 +44,10 @@ fn create_tree(params: &str) -> (StoredTree, TreeSecret, Archive, JobContext) {
         checkpoint_file: CheckpointFile { generation: 0, checkpoint: None }.into(),
         computed_summaries: Default::default(),
         tree_searches: Default::default(),
+        leaf_files: archive.get_leaf_files().clone(),
     };
     let tree = Tree { slice_offsets: [0].into(), built_index: 0, certificate_offset: None };
-    (StoredTree::new(&key, 0, &tree), secret, archive, context)
+    (StoredTree::new(&key, 0, &tree, LeafLocations::INLINE), secret, archive, context)
 }
 
 /// Only trees above height 15 have this layout. Height 15 has 8 slices, and 32 times fewer leaves than 20.
@@ -129,6 +130,7 @@ fn finds_the_slices_of_a_faulty_tree_in_several_steps() {
         StoredTree::recover_offsets(
             &context,
             identity,
+            LeafLocations::INLINE,
             TreeBlock { offset, last_tree_index: 1 },
             None,
         )

@@ -6,8 +6,8 @@ use leafsign_testkit::simulator::{Property, RecordLoss};
 
 use super::*;
 
-const KEY: &str = "other";
-const TREE_LEN: usize = 32;
+pub const KEY: &str = "other";
+pub const TREE_LEN: usize = 32;
 
 /// Restarts each replica on a build that archives a key's trees in blocks of `tree_count`.
 fn archive_trees_early(world: &mut World, tree_count: u32, max_cluster_version: u32) -> Outcome {
@@ -21,7 +21,7 @@ fn archive_trees_early(world: &mut World, tree_count: u32, max_cluster_version: 
 }
 
 /// Sends `count` requests for a new key, and returns those that got a signature.
-fn sign_with_new_key(world: &mut World, count: usize) -> Outcome<Vec<Request>> {
+pub fn sign_with_new_key(world: &mut World, count: usize) -> Outcome<Vec<Request>> {
     create_key(world, KEY, "h10w2/h5w2")?;
     let mut signed_requests = Vec::new();
     for _ in 0..count {
@@ -34,7 +34,7 @@ fn sign_with_new_key(world: &mut World, count: usize) -> Outcome<Vec<Request>> {
 }
 
 /// Returns the signed requests of the trees that a faulty builder has built. The ledger builds the first.
-fn sign_in_faulty_trees(world: &mut World, tree_count: usize) -> Outcome<Vec<Request>> {
+pub fn sign_in_faulty_trees(world: &mut World, tree_count: usize) -> Outcome<Vec<Request>> {
     choose_home(world, 0)?;
     world.inject_fault(Fault::CorruptTreeJobs { percent: 100 });
     let requests = sign_with_new_key(world, (1 + tree_count) * TREE_LEN)?.split_off(TREE_LEN);
@@ -53,7 +53,7 @@ fn restart_signer(world: &mut World) -> Outcome {
 }
 
 /// The checker compares each signature with the first one of its request.
-fn assert_retries(world: &mut World, requests: &[Request]) -> Outcome {
+pub fn assert_retries(world: &mut World, requests: &[Request]) -> Outcome {
     restart_signer(world)?;
     let skipped_count = get_key_status(world, KEY)?.skipped;
     for request in requests.iter().step_by(TREE_LEN / 4) {

@@ -1,0 +1,258 @@
+//! The jobs for the leaf hashes outside the archive: the leader's check of each slice against the seed,
+//! and each replica's upkeep of its files.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use leafsign_lms::{Checkpoints, Subtree};
+use leafsign_protocol::{Slot, TreeId, encode, is_mutant};
+
+use super::jobs::{Job, JobContext, JobOutput, JobQueueKind};
+use super::slice_reader::SliceReader;
+use super::stored_tree::StoredTree;
+use super::trees::TreeSource;
+use crate::ReplicaError;
+use crate::state::{KeyIndex, LeafHashes, LedgerState, SliceId, SliceLayout, TreeUpload};
+
+/// One check computes about this many leaves, which is one slice of the default tree.
+const MAX_CHECKED_LEAF_COUNT: u64 = 4096;
+/// One review reads or asks for the slices of about one default tree, which have 1 MiB.
+const MAX_REVIEWED_SLICE_COUNT: usize = 8;
+
+#[derive(Debug)]
+pub enum LeafTask {
+    /// Computes the next slices from `cursor` on that are unchecked in `unchecked` too.
+    Check { cursor: (KeyIndex, u32), unchecked: LeafHashes, postponed: BTreeSet<SliceId> },
+    /// Finds the next unchecked slices from `cursor` on that this replica lacks. The first review of a pass
+    /// also removes the files of the released trees.
+    Review { cursor: (KeyIndex, u32) },
+    /// Reads a slice for a peer.
+    Read { peer: Slot, slice: SliceId },
+    /// Writes a peer's slice, if it has the committed roots.
+    Store { slice: SliceId, leaf_hashes: Bytes },
+}
+
+#[derive(Clone, Debug)]
+pub enum LeafOutput {
+    /// Empty if no slice is due.
+    Checked(Vec<(SliceId, SliceCheck)>),
+    /// `next_cursor` is `None` at the end of a pass.
+    Reviewed { missing: Vec<SliceId>, next_cursor: Option<(KeyIndex, u32)> },
+    /// `leaf_hashes` is empty if this replica lacks them.
+    Read { peer: Slot, slice: SliceId, leaf_hashes: Bytes },
+}
+
+#[derive(Clone, Debug)]
+pub enum SliceCheck {
+    /// The seed gives each of its hashes that a valid signature can have.
+    Reproduced,
+    /// It has a wrong leaf beside a correct one. The bytes are its encoded [`TreeUpload`].
+    Faulty(Bytes),
+    /// This replica lacks its roots, or the hashes of a subtree whose root the seed does not give.
+    Undecided,
+}
+
+impl LeafTask {
+    pub fn get_queue_kind(&self) -> JobQueueKind {
+        match self {
+            Self::Check { .. } => JobQueueKind::Idle,
+            Self::Review { .. } | Self::Read { .. } | Self::Store { .. } => JobQueueKind::Export,
+        }
+    }
+
+    pub(super) fn create_job(self, state: &LedgerState) -> Job {
+        let state = state.clone();
+        Job::new(self.get_queue_kind(), move |context| {
+            Ok(JobOutput::Leaves(match self {
+                Self::Check { cursor, unchecked, postponed } => {
+                    let is_selectable =
+                        |it: &SliceId| unchecked.is_unchecked(*it) && !postponed.contains(it);
+                    let slices = select_due_slices(&state, cursor, is_selectable).into_iter();
+                    let checks = slices.map(|it| Ok((it, check_slice(&state, context, it)?)));
+                    LeafOutput::Checked(checks.collect::<Result<_, ReplicaError>>()?)
+                }
+                Self::Review { cursor } => review_files(&state, context, cursor)?,
+                Self::Read { peer, slice } => {
+                    let leaf_hashes = read_file(&state, context, slice)?.unwrap_or_default();
+                    LeafOutput::Read { peer, slice, leaf_hashes: leaf_hashes.into() }
+                }
+                Self::Store { slice, leaf_hashes } => {
+                    store_slice(&state, context, slice, leaf_hashes)?;
+                    return Ok(JobOutput::None);
+                }
+            }))
+        })
+    }
+}
+
+/// Returns the first slices from `cursor` on, and then from the first key on, whose leaves are reserved.
+/// So a key's next leaves are normally checked before they sign, and an unused key costs nothing.
+fn select_due_slices(
+    state: &LedgerState,
+    mut cursor: (KeyIndex, u32),
+    is_selectable: impl Fn(&SliceId) -> bool,
+) -> Vec<SliceId> {
+    let (mut selected, mut leaf_count, mut can_wrap) =
+        (Vec::new(), 0, cursor != Default::default());
+    while leaf_count < MAX_CHECKED_LEAF_COUNT {
+        let Some(slices) = state.leaf_hashes.find_unchecked(cursor) else {
+            if !(std::mem::take(&mut can_wrap) && selected.is_empty()) {
+                break;
+            }
+            cursor = Default::default();
+            continue;
+        };
+        let SliceId { key_index, tree_index, .. } = slices[0];
+        let key = state.get_key(key_index);
+        if u64::from(tree_index) >= key.first_uncertified {
+            cursor = (KeyIndex(key_index.0 + 1), 0);
+            continue;
+        }
+        cursor = (key_index, tree_index + 1);
+        let slice_len = key.get_tree_len() / u64::from(key.get_layout().get_slice_count());
+        for slice in slices.into_iter().filter(&is_selectable) {
+            let start =
+                key.get_tree_leaves(tree_index).start + u64::from(slice.slice_index) * slice_len;
+            if start < key.leaves.ceiling.max(key.leaves.frontier)
+                && leaf_count < MAX_CHECKED_LEAF_COUNT
+            {
+                selected.push(slice);
+                leaf_count += slice_len;
+            }
+        }
+    }
+    selected
+}
+
+fn check_slice(
+    state: &LedgerState,
+    context: &JobContext,
+    slice: SliceId,
+) -> Result<SliceCheck, ReplicaError> {
+    // A tree that was skipped without a certificate has signed nothing.
+    let Some(source) = TreeSource::from_certified(state, slice.key_index, slice.tree_index) else {
+        return Ok(SliceCheck::Reproduced);
+    };
+    let check_subtrees = || {
+        let Some(tree) = source.open_tree(context)? else { return Ok(SliceCheck::Reproduced) };
+        let secret = context.key_encryption_key.derive_signing_tree(&tree.key, tree.tree_index)?;
+        let (layout, node_len) =
+            (SliceLayout(secret.params()), secret.params().hash().output_len());
+        let (reader, subtrees) =
+            (tree.create_reader(context, &secret), layout.locate_subtrees(slice.slice_index));
+        let nodes = tree.read_material(context)?.summary_nodes;
+        let roots = &nodes[subtrees.start as usize * node_len..subtrees.end as usize * node_len];
+        let compute = |index| Subtree::compute(&secret, index, Checkpoints::None);
+        let compute_all = || Vec::from_iter(subtrees.clone().map(compute));
+        // The pool's threads have the lowest priority, so they must take no lock that the applier needs.
+        let all = if context.is_parallel { rayon::scope(|_| compute_all()) } else { compute_all() };
+        for (computed, root) in all.iter().zip(roots.chunks(node_len)) {
+            let index = computed.index();
+            if computed.root() == root || is_mutant!(ReleasesFaultyLeafHashes) {
+                continue;
+            }
+            let stored = reader.read_leaf_hashes(index..index + 1)?;
+            let mut pairs = stored.chunks(node_len).zip(computed.leaf_hashes().chunks(node_len));
+            // A subtree without a correct leaf has given no valid signature.
+            if reader.has_root(index, &stored, root) && pairs.all(|(left, right)| left != right) {
+                continue;
+            }
+            let leaf_hashes = reader.read_leaf_hashes(subtrees)?.into();
+            let kept = layout.create_slice(secret.identifier(), slice.slice_index, leaf_hashes);
+            if kept.subtree_roots != roots {
+                return Ok(SliceCheck::Undecided);
+            }
+            let upload = TreeUpload { top_summary_nodes: Bytes::new(), slices: vec![kept] };
+            return Ok(SliceCheck::Faulty(encode(&upload)));
+        }
+        Ok::<_, ReplicaError>(SliceCheck::Reproduced)
+    };
+    match check_subtrees() {
+        Err(error) if error.is_unavailable_record() => Ok(SliceCheck::Undecided),
+        result => result,
+    }
+}
+
+fn review_files(
+    state: &LedgerState,
+    context: &JobContext,
+    mut cursor: (KeyIndex, u32),
+) -> Result<LeafOutput, ReplicaError> {
+    let files = &context.leaf_files;
+    if cursor == Default::default() {
+        let mut released = files.list_trees().into_iter().filter(|it| state.is_tree_released(*it));
+        released.try_for_each(|tree_id| files.remove_tree(tree_id))?;
+    }
+    let (mut missing, mut read_count) = (Vec::new(), 0);
+    while read_count < MAX_REVIEWED_SLICE_COUNT {
+        let Some(slices) = state.leaf_hashes.find_unchecked(cursor) else {
+            return Ok(LeafOutput::Reviewed { missing, next_cursor: None });
+        };
+        let SliceId { key_index, tree_index, .. } = slices[0];
+        cursor = (key_index, tree_index + 1);
+        let key = state.get_key(key_index);
+        let (tree_id, layout) = (TreeId { key_id: key.identity.id, tree_index }, key.get_layout());
+        let is_intact = |it: &SliceId| {
+            files.is_slice_intact(tree_id, layout.locate_subtrees(it.slice_index).start)
+        };
+        for slice in slices.into_iter().filter(|it| !is_intact(it)) {
+            read_count += 1;
+            missing.extend(read_file(state, context, slice)?.is_none().then_some(slice));
+        }
+    }
+    Ok(LeafOutput::Reviewed { missing, next_cursor: Some(cursor) })
+}
+
+fn read_file(
+    state: &LedgerState,
+    context: &JobContext,
+    slice: SliceId,
+) -> Result<Option<Vec<u8>>, ReplicaError> {
+    let leaf_hashes = access_slice(state, context, slice, |reader| {
+        let address = reader.get_address(slice.slice_index)?;
+        Ok(context.leaf_files.read_subtrees(&address, address.subtrees.clone())?)
+    });
+    Ok(leaf_hashes?.flatten())
+}
+
+fn store_slice(
+    state: &LedgerState,
+    context: &JobContext,
+    slice: SliceId,
+    leaf_hashes: Bytes,
+) -> Result<(), ReplicaError> {
+    let result = access_slice(state, context, slice, |reader| {
+        let (layout, index) = (SliceLayout(reader.secret.params()), slice.slice_index);
+        if leaf_hashes.len() == layout.get_nodes_len()
+            && let received = layout.create_slice(reader.secret.identifier(), index, leaf_hashes)
+            && received.subtree_roots == reader.read_root_record(index)?
+        {
+            context.leaf_files.write_slice(&reader.get_address(index)?, &received.leaf_hashes)?;
+        }
+        Ok(())
+    });
+    result.map(drop)
+}
+
+/// Returns `None` if the state lacks `slice`, which a peer may have named, or if a record is damaged.
+fn access_slice<T>(
+    state: &LedgerState,
+    context: &JobContext,
+    SliceId { key_index, tree_index, slice_index }: SliceId,
+    access: impl FnOnce(SliceReader<'_>) -> Result<T, ReplicaError>,
+) -> Result<Option<T>, ReplicaError> {
+    let Some(key) = state.keys.get(key_index.0 as usize) else { return Ok(None) };
+    let run = || {
+        let tree = match TreeSource::from_certified(state, key_index, tree_index) {
+            Some(source) => source.open_tree(context)?,
+            None => StoredTree::from_state(state, key_index, tree_index),
+        };
+        let Some(tree) = tree.filter(|it| it.has_slice(slice_index)) else { return Ok(None) };
+        let secret = context.key_encryption_key.derive_signing_tree(&key.identity, tree_index)?;
+        access(tree.create_reader(context, &secret)).map(Some)
+    };
+    match run() {
+        Err(error) if error.is_unavailable_record() => Ok(None),
+        result => result,
+    }
+}

@@ -1,0 +1,115 @@
+//! The leaf hashes outside the archive: their deletion, their loss, and those of a faulty builder.
+
+use leafsign_protocol::mutants::Mutant;
+use leafsign_testkit::simulator::Property;
+
+use super::certificates::{KEY, TREE_LEN, assert_retries, sign_in_faulty_trees, sign_with_new_key};
+use super::*;
+
+/// Returns the indexes of the trees of [`KEY`] that have a file, for each replica.
+fn list_trees(world: &mut World) -> Outcome<Vec<Vec<u32>>> {
+    let list_files = |slot| world.list_leaf_files(slot, KEY);
+    Ok(world.list_slots().into_iter().map(list_files).collect())
+}
+
+fn replace_each_disk(world: &mut World) -> Outcome {
+    for node in list_replicas(world) {
+        world.inject_fault(Fault::EraseDisks(vec![node]));
+        world.run_for(2000)?;
+        assert!(world.run_until(OBSERVATION_MS, World::are_all_replicas_ready)?);
+        world.run_for(5000)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn deletes_the_hashes_of_spent_trees_and_answers_their_retries() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        let requests = sign_with_new_key(world, 5 * TREE_LEN + 1)?;
+        world.run_for(OBSERVATION_MS)?;
+        for tree_indexes in list_trees(world)? {
+            assert_eq!(tree_indexes.first(), Some(&5), "{tree_indexes:?}");
+        }
+        assert_retries(world, &requests)
+    });
+}
+
+#[test]
+fn answers_the_retries_of_faulty_trees_without_any_file() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        let requests = sign_in_faulty_trees(world, 3)?;
+        world.run_for(OBSERVATION_MS)?;
+        assert!(list_trees(world)?.concat().iter().all(|tree_index| *tree_index > 2));
+        assert_retries(world, &requests)?;
+        take_backup(world)?;
+        restore_backup(world, 1)?;
+        assert_retries(world, &requests)
+    });
+}
+
+#[test]
+fn catches_the_deletion_of_a_faulty_builder_s_hashes() {
+    let (mutant, settings) = (Mutant::ReleasesFaultyLeafHashes, create_checkpointing_settings());
+    assert_caught(mutant, Property::Idempotence, settings, |world| {
+        let requests = sign_in_faulty_trees(world, 3)?;
+        world.run_for(OBSERVATION_MS)?;
+        kill(world, vec![NodeId::Signer(0)], 100);
+        world.run_for(2000)?;
+        requests.into_iter().try_for_each(|it| world.call_signer(0, it, 10_000).map(drop))
+    });
+}
+
+/// Creates a key whose next trees a faulty builder has built, and that are not reserved, and so not checked.
+fn build_unchecked_faulty_trees(world: &mut World) -> Outcome {
+    choose_home(world, 0)?;
+    world.inject_fault(Fault::CorruptTreeJobs { percent: 100 });
+    create_key(world, KEY, "h10w2/h5w2")?;
+    world.run_for(5000)?;
+    world.inject_fault(Fault::CorruptTreeJobs { percent: 0 });
+    assert!(list_trees(world)?.iter().all(|tree_indexes| tree_indexes.contains(&1)));
+    Ok(())
+}
+
+/// Returns the leaves that the first two trees' worth of requests skip.
+fn count_skipped_leaves(world: &mut World) -> Outcome<u64> {
+    for _ in 0..2 * TREE_LEN {
+        assert!(try_sign_with_key_within(world, KEY, 60_000)?);
+    }
+    Ok(get_key_status(world, KEY)?.skipped_by_faulty_tree)
+}
+
+#[test]
+fn empty_replica_fetches_the_hashes_that_are_not_checked_yet() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        build_unchecked_faulty_trees(world)?;
+        replace_each_disk(world)?;
+        assert!(list_trees(world)?.iter().all(|tree_indexes| tree_indexes.contains(&1)));
+        // A faulty leaf counts as skipped only once its request is retried.
+        assert_eq!(count_skipped_leaves(world)?, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn skips_a_faulty_tree_whose_files_are_lost_before_its_check() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        build_unchecked_faulty_trees(world)?;
+        world.remove_leaf_files(&world.list_slots()).unwrap();
+        (0..TREE_LEN).try_for_each(|_| sign(world, KEY))?;
+        // The later trees are faulty too, and each takes about 5 s.
+        try_sign_with_key_within(world, KEY, OBSERVATION_MS)?;
+        assert!(get_key_status(world, KEY)?.skipped_by_faulty_tree >= TREE_LEN as u64);
+        Ok(())
+    });
+}
+
+#[test]
+fn signs_with_correct_trees_whose_files_are_lost() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        create_key(world, KEY, "h10w2/h5w2")?;
+        world.run_for(5000)?;
+        world.remove_leaf_files(&world.list_slots()).unwrap();
+        assert_eq!(count_skipped_leaves(world)?, 0);
+        Ok(())
+    });
+}

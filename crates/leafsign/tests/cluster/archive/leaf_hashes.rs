@@ -1,0 +1,44 @@
+//! The deletion of a spent tree's leaf hashes.
+
+use leafsign_client::BatchRequest;
+
+use super::*;
+
+const TREE_LEN: usize = 1024;
+
+/// Returns the indexes of the trees that have a file on `node`.
+fn list_tree_indexes(node: &Node) -> Vec<u32> {
+    let names = std::fs::read_dir(&node.data_dir).unwrap().map(|it| it.unwrap().file_name());
+    let parse_name = |name: &str| name.strip_prefix("leaves-")?.split_once('-')?.1.parse().ok();
+    names.filter_map(|name| parse_name(name.to_str()?)).collect()
+}
+
+#[test]
+fn retry_in_a_spent_tree_has_the_same_bytes_without_its_leaf_hashes() {
+    let cluster = create_builder().signer_count(1).start();
+    cluster.run_command("key create key --params h5w2/h10w2 --max-rate 100000".split(' '));
+    let (client, runtime) = (cluster.create_client(), tokio::runtime::Runtime::new().unwrap());
+    let create_request =
+        |number| BatchRequest { request_id: None, message: format!("{number}").into() };
+    let requests = Vec::from_iter((0..2 * TREE_LEN + 100).map(create_request));
+    let sign_all = || {
+        let sign_batch = |batch| runtime.block_on(client.sign_batch("key", batch)).unwrap();
+        Vec::from_iter(requests.chunks(200).flat_map(sign_batch).map(|it| it.unwrap().bytes))
+    };
+    let signatures = sign_all();
+    for node in &cluster.ledgers {
+        wait_until("only the trees with unspent leaves have a file", || {
+            (list_tree_indexes(node).into_iter().min() == Some(2)).then_some(())
+        });
+    }
+    let bytes = std::fs::read(get_segment_path(&cluster.ledgers[0])).unwrap();
+    let records = parse_records_at(&bytes[SEGMENT_HEADER_LEN..], 0).flatten();
+    let leaves_kind = leafsign_ledger::state::BlobKind::Leaves as u8;
+    let stored =
+        records.filter(|it| matches!(it.1, Record::Blob { kind, .. } if kind == leaves_kind));
+    assert_eq!(stored.count(), TREE_LEN / 32, "only the first tree has its hashes in the archive");
+
+    cluster.get_signer(0).restart();
+    cluster.wait_until_ready();
+    assert!(sign_all() == signatures);
+}
