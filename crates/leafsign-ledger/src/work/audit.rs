@@ -15,6 +15,7 @@ use super::snapshot::Snapshot;
 use crate::state::{ADMIN_TEAM_ID, BlobKind, Context};
 use crate::storage::{
     ArchiveReader, BindingRecord, EVENT_BLOB_KIND, Record, SearchFilter, StorageError,
+    has_placeholder,
 };
 
 /// Bounds the work of one page: this many bytes of the archive, or 512 scattered reads.
@@ -138,7 +139,14 @@ impl Snapshot {
 
     /// Returns the consecutive placeholders from `offset` on, if an operator has accepted their loss.
     fn find_accepted_gap(&self, archive: &ArchiveReader, offset: u64) -> Option<AuditGap> {
-        let end = archive.get_lost_ranges().get(&offset)?.end;
+        // A replica that has just copied the archive lists its placeholders only at its next scrub.
+        let read_end = |start: &u64| {
+            let record = archive.read_raw(*start, self.archive_len, 0).ok()?;
+            has_placeholder(&record, *start).then_some(start + record.len() as u64)
+        };
+        let listed_end = archive.get_lost_ranges().get(&offset).map(|range| range.end);
+        let end =
+            listed_end.or_else(|| std::iter::successors(read_end(&offset), read_end).last())?;
         let is_accepted = self.state.accepted_losses.covers_range(&(offset..end));
         is_accepted.then_some(AuditGap { offset, byte_count: end - offset })
     }

@@ -112,7 +112,6 @@ async fn fill_ledger(cluster: &Cluster, args: &Args) -> Result<()> {
         count += fleet.take_statistics(&mut interval).await?.latencies_us.len();
     }
     let (count, _) = fleet.stop().await?;
-    cluster.get_ledger(0).wait_for_checkpoint();
     let [record_len, index_len, leaves_len] = measure_archive_len(cluster)?;
     let divide = |len: u64, start_len: u64| (len as f64 - start_len as f64) / count as f64;
     eprintln!(
