@@ -162,6 +162,7 @@ impl World {
         };
         let unavailable = OperatorError::Unavailable(format!("{slot} does not answer"));
         let Some(process_id) = find_process_id(self) else { return Ok(Err(unavailable)) };
+        let generation_stores = self.operator.generation_stores.clone();
         if let OperatorRequest::PrepareRestore(restore) = &request
             && restore.stores == StoresAssertion::Lost
             && let Err(error) = self.record_generation_request(slot, restore.generation.0)
@@ -174,6 +175,10 @@ impl World {
             world.operator.reply.is_some() || find_process_id(world) != Some(process_id)
         })?;
         let reply = self.operator.reply.take().unwrap_or(Err(unavailable));
+        // A replica that redirects has not used its stores.
+        if let Err(OperatorError::Redirect(_)) = reply {
+            self.operator.generation_stores = generation_stores;
+        }
         self.operator.needs_upgrade |= matches!(reply, Err(OperatorError::Refused(_)))
             && !self.list_outdated_slots().is_empty();
         tracing::info!(%slot, self.operator.works_on_copies, error = ?reply.as_ref().err(), "operator: {description}");
