@@ -8,9 +8,10 @@ use leafsign_lms::{Checkpoints, Subtree};
 use leafsign_protocol::{Slot, TreeId, encode, is_mutant};
 
 use super::jobs::{Job, JobContext, JobOutput, JobQueueKind};
+use super::leaf_output::{LeafOutput, SliceCheck};
 use super::slice_reader::SliceReader;
 use super::stored_tree::StoredTree;
-use super::trees::TreeSource;
+use super::tree_source::TreeSource;
 use crate::ReplicaError;
 use crate::state::{KeyIndex, LeafHashes, LedgerState, SliceId, SliceLayout, TreeUpload};
 
@@ -30,26 +31,6 @@ pub enum LeafTask {
     Read { peer: Slot, slice: SliceId },
     /// Writes a peer's slice, if it has the committed roots.
     Store { slice: SliceId, leaf_hashes: Bytes },
-}
-
-#[derive(Clone, Debug)]
-pub enum LeafOutput {
-    /// Empty if no slice is due.
-    Checked(Vec<(SliceId, SliceCheck)>),
-    /// `next_cursor` is `None` at the end of a pass.
-    Reviewed { missing: Vec<SliceId>, next_cursor: Option<(KeyIndex, u32)> },
-    /// `leaf_hashes` is empty if this replica lacks them.
-    Read { peer: Slot, slice: SliceId, leaf_hashes: Bytes },
-}
-
-#[derive(Clone, Debug)]
-pub enum SliceCheck {
-    /// The seed gives each of its hashes that a valid signature can have.
-    Reproduced,
-    /// It has a wrong leaf beside a correct one. The bytes are its encoded [`TreeUpload`].
-    Faulty(Bytes),
-    /// This replica lacks its roots, or the hashes of a subtree whose root the seed does not give.
-    Undecided,
 }
 
 impl LeafTask {

@@ -20,6 +20,7 @@ mod describe_approvals;
 mod history;
 mod jobs;
 mod leaf_hashes;
+mod leaf_output;
 mod log_writer;
 mod lookahead;
 mod prefix;
@@ -31,6 +32,7 @@ mod slice_reader;
 mod snapshot;
 mod stored_tree;
 mod tree_search;
+mod tree_source;
 mod trees;
 
 use std::sync::Arc;
@@ -45,7 +47,8 @@ pub use self::jobs::{
     Caller, ExchangeResult, Job, JobContext, JobOutput, JobQueueKind, Metrics, StatusRecipient,
     TreeCursor, Waiter,
 };
-pub use self::leaf_hashes::{LeafOutput, LeafTask, SliceCheck};
+pub use self::leaf_hashes::LeafTask;
+pub use self::leaf_output::{LeafOutput, SliceCheck};
 pub use self::log_writer::{LogTask, LogWriter};
 pub use self::prefix::{PrefixCheck, PrefixResult, PrefixTask};
 pub use self::public_keys::PublicKeyQuery;
