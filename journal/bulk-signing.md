@@ -30,3 +30,31 @@ Only a line that starts like one of ours, and ends early or in zeros, is removed
 
 Only the reply is binary, chosen by `Accept`. A signer of 0.4.0 ignores that header, and the client reads either form, so it works during the upgrade. Requests are small, and stay JSON.
 A default key's signature takes 1,627 bytes instead of about 4,430.
+
+## A window that fits the signer's queue
+
+By reading: a second of a two-core signer's work is 7,000 to 9,000 requests, and a team could hold 4,096 there. The rest would be refused and sent again a second later, a third of them twice,
+while the ordered output waits and reaches its 64,000. The first timings had signers of eight threads, whose share is four times as large. This was changed before it was measured, so its own gain is unknown.
+
+| option | verdict |
+|---|---|
+| Lower an endpoint's window after a refusal, and raise it slowly | The pipeline learns of a refusal a second late, and each probe costs another stall. |
+| A period of the shortest latency and 150 ms | After the leader moves, the shortest latency is stale, and the window falls to its minimum. |
+| **Half a second, at most 10,000 requests, and twice the queue for small signers** | Chosen. It fits up to 16,000 signatures a second on two cores. |
+
+With 64,000 results pending and half a second per batch, one command cannot exceed about 128,000 a second. Beyond that, the first endpoints of the client file get all the work.
+
+## Beside other teams
+
+`signer-run --cases step:RATE,campaign:RATE` on a 32-vCPU Zen 3 VM without AVX-512, one run per row, with built trees. The step has a tenth of its requests on new connections, and its CPU time counts in the signers'.
+The first and third rows had `h15w2/h15w8` keys and discarded the output. The roofline is the time of a leaf just before the load, which varied from 173 to 256 µs with the host's other tenants.
+
+| two-core signers | other teams | all signatures per second | share of the roofline | other teams' p99 in ms: alone, beside the command | the command: µs per line, peak memory |
+|---|---|---|---|---|---|
+| 1 | 2,000/s | 6,374 | 79% | 20, 49 | 141, 32 MiB |
+| 1 | 2,000/s | 8,934 | 77% | 12, 38 | 128, 29 MiB |
+| 6 | 12,000/s | 34,179 | 71% | 31, 61 | 152, 256 MiB |
+| 6 | 12,000/s | 38,790 | 83% | 26, 52 | 146, 119 MiB |
+| 8 | 200/s | 50,976 | 71%, while they built 0.14 leaves per signature | not measured, 28 | 161, 279 MiB |
+
+Most of the command's time is presumably verification, which runs on all cores; it was not profiled. In the last row its 8 cores, the signers' 16 and the replicas nearly filled the machine.

@@ -52,4 +52,4 @@ The generator itself fell up to 390 ms behind against 0.4.0, and at most 18 ms a
 So refusals are no longer the main cost. What remains is presumably the admitted requests that are refused later, and the logins, which continue at the offered rate.
 The first 1.35 s are a fifth of these runs, and in them a signer still treats the overload as a burst. Longer runs were not made.
 
-**Not covered:** HTTP/1.1, `sign-batch`, and clients that keep the default connection window of 64 KiB, which leaves the filter no bytes for a 503's body. Overload with new connections was not measured again.
+[plain-clients.md](plain-clients.md) continues with HTTP/1.1, `sign-batch`, default windows and new connections.

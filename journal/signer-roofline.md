@@ -43,3 +43,36 @@ A redesign of the threads or of the HTTP path could therefore gain at most a six
 | The replica's loop, log writer and applier wait on the standard library's channels. Crossbeam's yield the core several times before they block. | On the busy host, an idle replica was scheduled 510 to 620 times a second instead of 960 to 1,010. Its CPU time did not change, nor did that at 200/s. |
 
 An idle replica's wake-ups follow the heartbeat of 20 ms, which the failover time needs, and the links' delayed acknowledgements. Neither was changed.
+
+## The hash kernel on Intel
+
+A loop of independent instructions on an Emerald Rapids vCPU at 2.5 GHz, fastest of 300 samples:
+
+| instructions | ns | cycles |
+|---|---|---|
+| One 512-bit operation, in SHA-256's mix of rotations, additions and logic | 0.200 | 0.5 |
+| One 256-bit operation | 0.140 | 0.35 |
+| `sha256rnds2` | 1.197 | 3 |
+| Four of those with 20 512-bit operations on registers 16 to 31 | 4.86 | 12 |
+
+A step of 16 lanes has 1,497 operations, so the floor is 163 µs per leaf at that clock. The library took 151 to 208 µs on the same machine, whose clock varies. **So the kernel is at its roofline,** and neither alternative was built:
+
+- 256-bit vectors use a third port, but do 72% of the work per cycle.
+- SHA-NI overlaps fully with vector code that leaves registers 0 to 15 alone, so the penalty that [the kernel's entry](hash-kernel.md) feared is avoidable. But its message schedule and transposition need the vector ports: about 69 operations per block instead of 94.
+  By calculation the best mix gains 14%, and one vector beside 16 SHA-NI streams 4%, in hand-written assembly.
+
+## A second look at the request path
+
+Flat profiles on that machine, without link-time optimization:
+
+| share | saturated, 241 µs | one request per connection, 604 µs | 200/s, 673 µs |
+|---|---|---|---|
+| Hashing | 76% | 35% | 34% |
+| TLS | 2% | 28% | 5% |
+| The operating system | 3% | 11% | 12% |
+| Allocation and copies | 5% | 8% | 10% |
+| The largest function outside hashing | `memmove`, 2.1% | X25519, 6.7% | `malloc`, 2.3% |
+
+- **Three times the rate is beyond the roofline** on Intel and Zen 3. Against a signer that builds a leaf per signature, one without any overhead gains 2.3 times. Only chain checkpoints could hash less, and [they cost 137 MiB of secrets per tree](work-per-signature.md).
+- **A new connection** keeps 74% of its time in hashing, TLS and the operating system. The signer already sends no session ticket, and its first flight is one write of 1,894 bytes, of which ML-KEM takes 1,088.
+- **At 200/s** a lone signature hashes for about 230 µs, against 183 in a batch. Half of 0.4.0's time would leave about 150 µs for two wake-ups with cold caches.

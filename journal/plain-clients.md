@@ -1,0 +1,59 @@
+# Overload from every kind of plain client
+
+**Problem.** [The filter](shedding.md) served only single requests on HTTP/2 with a wide window. The aim is a goodput of 90% at three to five times the capacity, a 503 within 450 ms, and normal latency 2 s after the load falls to 70%.
+**The 90% is still missed for every kind.** Batches no longer collapse, and HTTP/1.1 recovers.
+
+**Method.** `signer-run --cases KIND,overload:FACTOR`: one signer on two cores with built trees, 300 teams, and three attempts per call. Goodput starts after the first second, and is relative to a closed loop of the same kind.
+All figures are single runs. *Intel* is a Xeon with AVX-512 that other work shared, in runs of 6 s; runs in which the signer lost its cores are left out.
+*Zen 3* is a 32-vCPU VM with two clusters at once. A leaf took 173 to 305 µs there from one minute to the next, and the generator presumably slows the signer's cores through their sibling threads. So differences of ten points mean little.
+
+## Batches
+
+Under fair queueing the batches of 40 teams advance together, so all finish late although no team has a backlog.
+
+| option | outcome |
+|---|---|
+| No admission | Intel, 3 times: **13%**, and a p99 of 897 ms in the fifth second afterwards |
+| The rule for single requests, at the head | Rejected on paper. It admits every team without a backlog, and refuses a stream, whose backlog meets its deadlines. |
+| Refuse after parsing, when the count is known | By calculation, 12% of the CPU time at five times the capacity |
+| **Refuse a batch that cannot finish in time, by a count of `"message"` in its body** | Intel, 3 times: **95%**, and 61 ms in the third second. Zen 3: 72% at 3 times; 78% and 80% at 5 times. |
+
+Each other team counts with eight times its backlog, up to the batch's own. The exact sum for the present queue is half of the truth, since finished batches are replaced.
+
+## HTTP/2
+
+| change | its own gain |
+|---|---|
+| `h2` holds only a quarter of the client's window, and a 503's body waits for the rest. A connection with less than 1 MiB is not paused. | Default windows now use the filter: 65% and 53% at 3 times on Zen 3. There is no clean run from before. |
+| A connection remembers the encoded path and token of its refusals for 10 ms | Zen 3, 5 times: 64% against 60%, side by side. On Intel the Huffman decoder fell from 2.6% of the profile to 1.4%. |
+| A stale socket counts as overload from the start of its backlog | Intel, 5 times: the signer bound only 30 ms of work from about 1.3 s, instead of 2.7 s. Timeouts were 2% of the failed attempts in 8 s on Zen 3, against 7% in 6 s. |
+| Also refuse while a connection has 128 KiB of unsent replies | Default windows: 65% with it and without. Dropped. |
+
+**The bottleneck.** At five times the capacity on Intel, hashing is 54% to 56% of the signer's time, against 73% to 76% when it is only saturated. That is a goodput of 74%; 90% needs 67%.
+The difference is 100,000 refusals and about 350 logins a second, and no function has more than 2% of it. By the generator's rule, jobs log in whether or not their requests are refused.
+Refusals run only on the network thread. Once they fill it, the other core signs alone, which is 50%. The last run on Zen 3 gave 53%, presumably for that reason.
+
+## HTTP/1.1
+
+A request that times out takes its connection with it, and a pool opens a connection for each request that finds none idle. So overload becomes a flood of handshakes, at about 350 µs each, which delay the requests further.
+
+| version | Zen 3, 1.5 times | 3 times | first second afterwards with no failed call |
+|---|---|---|---|
+| A cancellation in the queue of the cores counts as overload, and connections get more time from 256 waiting | 61% | 53% | none of five |
+| Also 400 handshakes a second while the open connections have a backlog | 72% | 67% | the fourth, the third |
+| Also more time from 64 waiting, with a corrected generator | 67% | 68% | the fourth, the third |
+
+**Most failed attempts get no 503:** 85% and 93% in the last row. They fail to connect, or time out. For the last change no gain is shown, except that the first 503s appear.
+
+**The roofline.** A refusal on its own connection needs two system calls and TLS, an estimated 10 µs. At 3 times there are about ten per signature, which alone limits goodput to 70%, and at 5 times to 40%.
+Held for 250 ms, they would need 12,000 connections. So 90% and a 503 for every attempt exclude each other. A tighter bound on connections would raise goodput, but it locks other teams' `curl` out at a mild overload, so it was not built.
+
+A pool like Go's or hyper's also queues its attempts for the next idle connection, first-in, first-out. It then sends each just before its timeout. `http1-queued` gave 64% at 3 times, and had not recovered after 5 s; the generator itself was 2.7 s behind.
+
+Wrong guesses:
+- That the requests time out in the core. With 600 to 1,250 connections replaced per second, it saw almost no cancellation. About 220 open connections were outside it, which fits the queue of polls, where a busy team gets one turn per round. That was inferred, not traced.
+- That the first generator was sound. Its pool opened a spare connection per client, and lost both when that failed.
+
+## New connections
+
+Unchanged: 83% at 3 times on Intel, 74% and 77% on Zen 3. No call failed from the third second afterwards. The signer accepts and closes three connections for each handshake.
