@@ -372,7 +372,8 @@ impl FileSigner<'_> {
             error.text =
                 format!("the cluster's public key of key {key:?} differs from {}", path.display());
         }
-        if is_outage {
+        // Each unapproved message needs its own error, which has its digest.
+        if is_outage && error.unapproved_digest.is_none() {
             self.outage.get_or_init(|| error.clone());
         }
         error

@@ -7,7 +7,7 @@ use futures_util::{StreamExt, TryStreamExt};
 use leafsign_client::Client;
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::audit::CredentialId;
-use leafsign_protocol::{ADMIN_TEAM, ErrorCode, TOKEN_PREFIX, TokenHash};
+use leafsign_protocol::{ADMIN_TEAM, ErrorCode, TOKEN_PREFIX, TokenHash, split_ticket};
 
 use crate::input::read_small_file;
 
@@ -20,7 +20,7 @@ pub fn resolve_token_id(argument: &str) -> anyhow::Result<String> {
     if argument == "-" {
         text = String::from_utf8_lossy(&read_small_file(Path::new("-"))?).into_owned();
     }
-    let text = text.trim().trim_start_matches('\u{feff}');
+    let (text, _) = split_ticket(text.trim().trim_start_matches('\u{feff}'));
     let Some(secret) = text.strip_prefix(TOKEN_PREFIX) else {
         return Ok(CredentialId::parse(text)?.to_string());
     };
@@ -50,7 +50,7 @@ pub async fn find_token_team(client: &Client, id: &str) -> anyhow::Result<String
         .buffer_unordered(CONCURRENT_TEAM_COUNT)
         .try_filter_map(|team| std::future::ready(Ok(team)));
     let team = results.try_next().await?;
-    team.with_context(|| format!("no team has token {id}: it is unknown, expired or revoked"))
+    team.with_context(|| format!("no team has token {id}: it is unknown, expired or revoked. For a login of the last hour, name its TEAM"))
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]

@@ -168,7 +168,8 @@ pub(crate) fn decode_signature(body: SignatureBody) -> Result<Signature, Error> 
 /// `attempts`. A proxy or a network can deliver such an attempt later, and it then spends a leaf.
 pub(crate) fn check_refusal_is_final(error: Error, attempts: &[Attempt]) -> Error {
     use leafsign_protocol::ErrorCode::{
-        Forbidden, KeyFrozen, NotFound, QuotaExceeded, RateLimited, Unauthenticated,
+        ApprovalPending, Forbidden, KeyFrozen, NotFound, QuotaExceeded, RateLimited,
+        Unauthenticated,
     };
     let is_unanswered = |attempt: &Attempt| match attempt.outcome {
         AttemptOutcome::Replied { status, code } => code.is_none() && status >= 500,
@@ -179,7 +180,13 @@ pub(crate) fn check_refusal_is_final(error: Error, attempts: &[Attempt]) -> Erro
         Error::Refused(problem)
             if matches!(
                 problem.code,
-                Forbidden | KeyFrozen | NotFound | QuotaExceeded | RateLimited | Unauthenticated
+                ApprovalPending
+                    | Forbidden
+                    | KeyFrozen
+                    | NotFound
+                    | QuotaExceeded
+                    | RateLimited
+                    | Unauthenticated
             ) && attempts.iter().any(is_unanswered) =>
         {
             Error::Unavailable {

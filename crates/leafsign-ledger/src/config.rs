@@ -29,6 +29,8 @@ pub struct ReplicaConfig {
     pub log_retention_len: u64,
     /// With less free space on a majority of the replicas, the ledger binds no new request.
     pub min_free_bytes: u64,
+    /// How many logins of CI jobs the state keeps for their whole lifetime. Further ones are cached.
+    pub login_table_len: usize,
     /// An empty replica copies an archive of up to this many bytes before it votes. Otherwise it votes
     /// first, and fetches the history in the background.
     pub max_catch_up_len: u64,
@@ -87,6 +89,7 @@ impl ReplicaConfig {
             duplicate_head_writes: false,
             log_retention_len: 128 << 20,
             min_free_bytes: 512 << 20,
+            login_table_len: 200_000,
             max_catch_up_len: 1 << 30,
             max_history_rate: 1 << 30,
             reservation_stores: Vec::new(),

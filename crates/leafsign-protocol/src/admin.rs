@@ -132,6 +132,10 @@ pub enum AdminRequest {
     DeleteTeam {
         name: String,
     },
+    /// Caches the caller's evicted token again. Answered with `Token`.
+    ResumeLogin {
+        ticket: Vec<u8>,
+    },
 }
 
 impl AdminRequest {
@@ -162,9 +166,15 @@ impl AdminRequest {
             | Self::ListApprovals { .. }
             | Self::RetireKey { .. }
             | Self::CancelRetirement { .. }
+            | Self::ResumeLogin { .. }
             | Self::DeleteTeam { .. } => 5,
             _ => 0,
         }
+    }
+
+    /// Returns whether it only adds a token, for a caller that has no valid one.
+    pub fn is_login(&self) -> bool {
+        matches!(self, Self::LogIn(_) | Self::ResumeLogin { .. })
     }
 
     /// Returns the token that the caller's token creates by this request.
@@ -211,6 +221,7 @@ impl AdminRequest {
             | Self::Reject(_)
             | Self::RetireKey { .. }
             | Self::CancelRetirement { .. }
+            | Self::ResumeLogin { .. }
             | Self::DeleteTeam { .. } => true,
             Self::CreateKey(_)
             | Self::GetKey { .. }
@@ -245,6 +256,11 @@ pub enum AdminReply {
     IdentityProviders(Vec<IdentityProvider>),
     Approval(Box<ApprovalStatus>),
     Approvals(Page<ApprovalStatus>),
+    /// Answers a login that the ledger only caches. Its token must carry `ticket`.
+    CachedLogin {
+        status: TokenStatus,
+        ticket: Vec<u8>,
+    },
 }
 
 /// The part of a [`KeyStatus`] that never changes, and so needs no commit.
@@ -266,6 +282,11 @@ impl AdminReply {
         match &mut self {
             Self::Token(token) => convert_token(token),
             Self::Tokens(page) => page.items.iter_mut().for_each(convert_token),
+            Self::CachedLogin { .. } => {
+                let cause =
+                    "the team has reached this signer's limit of logins; upgrade the signer";
+                return Err(Refusal::Forbidden(cause.into()));
+            }
             Self::Team(team) => team.clear_added_fields(),
             Self::Teams(page) => page.items.iter_mut().for_each(TeamStatus::clear_added_fields),
             Self::LoginRules(rules) if rules.iter().any(LoginRule::has_added_fields) => {

@@ -136,9 +136,9 @@ impl TokenHash {
         u64::from_be_bytes(*self.0.first_chunk().expect("a hash has 32 bytes"))
     }
 
-    /// Hashes the text of a bearer token.
+    /// Hashes the text of a bearer token, without its ticket.
     pub fn from_token(token: &str) -> Self {
-        Self(Sha256::digest(token).into())
+        Self(Sha256::digest(split_ticket(token).0).into())
     }
 
     /// Returns the public ID of the token, by which admins list and revoke it.
@@ -159,6 +159,18 @@ pub fn format_token_id(credential_id: u64) -> String {
 
 /// The start of every bearer token.
 pub const TOKEN_PREFIX: &str = "leafsign_";
+
+/// Precedes the ticket in the token of a login that the ledger only caches.
+pub const TICKET_SEPARATOR: char = '.';
+
+/// Returns the text of a token without its ticket, and that ticket.
+pub fn split_ticket(token: &str) -> (&str, Option<&str>) {
+    let parts =
+        token.split_at_checked(TOKEN_PREFIX.len() + 64).filter(|_| token.starts_with(TOKEN_PREFIX));
+    let parts =
+        parts.and_then(|(head, tail)| Some((head, Some(tail.strip_prefix(TICKET_SEPARATOR)?))));
+    parts.unwrap_or((token, None))
+}
 
 /// Formats 32 random bytes as the text of a bearer token.
 pub fn format_token(random_bytes: &[u8; 32]) -> String {

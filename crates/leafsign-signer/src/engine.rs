@@ -70,6 +70,26 @@ pub(crate) enum Message {
         _reservation: Option<Reservation>,
     },
     File(Box<SpoolFile>),
+    /// Of a request that may be repeated.
+    Shared(Arc<Message>),
+}
+
+impl Message {
+    fn find_bytes(&self) -> Option<&[u8]> {
+        match self {
+            Self::Memory { bytes, .. } => Some(bytes),
+            Self::File(_) => None,
+            Self::Shared(message) => message.find_bytes(),
+        }
+    }
+
+    fn find_file(&self) -> Option<&SpoolFile> {
+        match self {
+            Self::Memory { .. } => None,
+            Self::File(file) => Some(file),
+            Self::Shared(message) => message.find_file(),
+        }
+    }
 }
 
 struct State {
@@ -402,7 +422,7 @@ impl Engine {
             self.handle_input(Input::SignJobDetached(permit));
         }
         let (client, SignCaller { message, reply }) = (task.get_client(), &mut task.caller);
-        let Message::File(file) = message else { unreachable!("the message is spooled") };
+        let file = message.find_file().expect("the message is spooled");
         let receipt = tokio::select! {
             result = self.sign_file(client, &task.job, file) => task.finish(result),
             () = reply.closed() => task.job.abandon(),
@@ -521,10 +541,7 @@ impl State {
 
 impl SignTask {
     fn get_message(&self) -> Option<&[u8]> {
-        match &self.caller.message {
-            Message::Memory { bytes, .. } => Some(bytes),
-            Message::File(_) => None,
-        }
+        self.caller.message.find_bytes()
     }
 
     fn get_client(&self) -> Client {

@@ -6,7 +6,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use leafsign_protocol::Slot;
-use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::signer::SignerCommand;
 
 use super::messages::{Proposal, Request};
@@ -41,14 +40,12 @@ impl ProposalQueue {
     }
 
     /// Returns whether the oldest proposal changes no authorization, so that it can be decided while
-    /// earlier requests to sign are still being looked up. A login only adds a token, which no caller
-    /// has before the login's reply.
+    /// earlier requests to sign are still being looked up. A login only adds a token, and one that it
+    /// evicts keeps its claims until those requests are decided.
     pub fn is_next_signing(&self) -> bool {
         self.queue.front().is_some_and(|(_, Proposal { request, .. }, ..)| {
             match request.get_signer_command() {
-                Some(SignerCommand::Admin { request, .. }) => {
-                    matches!(request, AdminRequest::LogIn(_))
-                }
+                Some(SignerCommand::Admin { request, .. }) => request.is_login(),
                 Some(command) => matches!(command, SignerCommand::Sign { .. }),
                 None => matches!(request, Request::Barrier),
             }

@@ -233,7 +233,7 @@ impl LedgerState {
         self.keys.get(key_index.0 as usize).map(|key| &**key)
     }
 
-    pub(super) fn list_team_rules(&self, team_id: TeamId) -> impl Iterator<Item = &LoginRule> {
+    pub fn list_team_rules(&self, team_id: TeamId) -> impl Iterator<Item = &LoginRule> {
         let name = self.teams.contains(team_id).then(|| self.teams.get(team_id).name.as_str());
         self.login_rules.values().filter(move |rule| Some(rule.team.as_str()) == name)
     }
@@ -278,6 +278,8 @@ impl LedgerState {
                 | ControlEvent::ApplyApproved(_)
                 | ControlEvent::CancelRetirement(_)
                 | ControlEvent::Retire(_)
+                | ControlEvent::CacheLogin(_)
+                | ControlEvent::RevokeEvictedLogin { .. }
                 | ControlEvent::DeleteTeam(_) => Vec::new(),
             },
             // A new token counts as its creator, and only a login or the operator creates an approver's.

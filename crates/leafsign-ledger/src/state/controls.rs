@@ -214,6 +214,10 @@ impl LedgerState {
                 })?;
             }
             ControlEvent::DeleteTeam(team_id) => self.delete_team(team_id)?,
+            ControlEvent::CacheLogin(login) => self.cache_login(*login)?,
+            ControlEvent::RevokeEvictedLogin { team_id, credential_id } => {
+                self.revoke_evicted_login(team_id, credential_id)?
+            }
         }
         Ok(())
     }
@@ -236,6 +240,7 @@ impl LedgerState {
     ) -> Result<(), CheckFailure> {
         self.controls.approvals = Approvals::default();
         self.tokens.revoke_role(TokenRole::Approver);
+        self.tokens.login_cache.invalidate_tickets();
         if is_mutant!(RestoreIgnoresControls) {
             return Ok(());
         }

@@ -74,7 +74,7 @@ pub use self::chunked_vec::ChunkedVec;
 pub use self::contexts::{Context, OpenContexts};
 pub use self::controls::Controls;
 pub use self::decision::access::{
-    ApprovalRequest, ControlEvent, Quorum, Subject, TokenCreation, TokenProfile,
+    ApprovalRequest, CachedLogin, ControlEvent, Quorum, Subject, TokenCreation, TokenProfile,
 };
 pub use self::decision::{
     AcceptedMark, AdminEvent, Answer, Batch, CertificateHash, Change, Decision, EpochCause,
@@ -102,7 +102,7 @@ pub use self::revocations::LoggedRevocations;
 pub use self::sector_state::SectorState;
 pub use self::slice::{SliceLayout, TreeSlice};
 pub use self::teams::{ADMIN_TEAM_ID, Team, Teams};
-pub use self::tokens::{Token, Tokens};
+pub use self::tokens::{LoginTicket, Token, TokenKind, Tokens};
 pub use self::tree_blocks::{TreeBlock, TreeBlocks, TreeLocation};
 use self::version_4_recovery::{Receipt, Version4Recovery};
 use crate::ReplicaError;

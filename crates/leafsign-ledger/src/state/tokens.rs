@@ -1,5 +1,7 @@
 //! Bearer tokens, and the authorization of requests.
 
+mod login_cache;
+
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -9,6 +11,8 @@ use leafsign_protocol::{Attributes, Refusal, TeamId, TokenHash, format_token_id}
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use self::login_cache::LoginCache;
+pub use self::login_cache::LoginTicket;
 use super::LedgerState;
 use super::check::{CheckFailure, ensure};
 use super::decision::access::{TokenCreation, TokenProfile};
@@ -28,12 +32,12 @@ pub struct Tokens {
     /// By team and credential ID, with the owner among the claims. It is empty unless tokens have
     /// logins or owners, so a lookup then costs nothing.
     logins: RedBlackTreeMapSync<(TeamId, u64), Arc<TokenLogin>>,
-    /// The count of each team's tokens that have a login and are not revoked.
-    login_counts: RedBlackTreeMapSync<TeamId, usize>,
-    /// The sum of `login_counts`.
+    counts: RedBlackTreeMapSync<(TeamId, TokenKind), usize>,
+    /// The tokens of all teams that are a [`TokenKind::JobLogin`] or a [`TokenKind::RevokedLogin`].
     total_login_count: usize,
-    /// The count of each team's tokens that no OIDC login has created, with the revoked ones.
-    static_counts: RedBlackTreeMapSync<TeamId, usize>,
+    pub login_cache: LoginCache,
+    /// By [`Token::cache_sequence`].
+    cached_hashes: RedBlackTreeMapSync<u64, TokenHash>,
     /// By their expiry, the tokens that are removed some time after it.
     expiries: RedBlackTreeSetSync<(u64, TokenHash)>,
 }
@@ -53,9 +57,24 @@ pub struct Token {
     /// snapshot can create it again.
     pub is_revoked: bool,
     pub login: Option<Arc<TokenLogin>>,
-    /// [`Tokens`] encodes it.
+    /// [`Tokens`] encodes it, like the next field.
     #[serde(skip)]
     pub profile: Option<Arc<TokenProfile>>,
+    /// The position of a cached login in the order of eviction.
+    #[serde(skip)]
+    pub cache_sequence: Option<u64>,
+}
+
+/// Each kind has its own limit.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub enum TokenKind {
+    /// No OIDC login has created it.
+    Static,
+    PersonLogin,
+    /// A job's login that is neither cached nor revoked.
+    JobLogin,
+    RevokedLogin,
+    CachedLogin,
 }
 
 impl Token {
@@ -77,6 +96,17 @@ impl Token {
             is_revoked: false,
             login: None,
             profile: None,
+            cache_sequence: None,
+        }
+    }
+
+    pub fn get_kind(&self) -> TokenKind {
+        match self {
+            _ if !self.has_oidc_login() => TokenKind::Static,
+            _ if self.find_owner().is_some() => TokenKind::PersonLogin,
+            Self { is_revoked: true, .. } => TokenKind::RevokedLogin,
+            Self { cache_sequence: Some(_), .. } => TokenKind::CachedLogin,
+            _ => TokenKind::JobLogin,
         }
     }
 
@@ -182,17 +212,13 @@ impl Tokens {
         self.logins.get(&(team_id, credential_id)).map(|login| &**login)
     }
 
-    /// Counts the team's unrevoked tokens from logins, with those that have expired and are not removed yet.
-    pub fn count_logins(&self, team_id: TeamId) -> usize {
-        self.login_counts.get(&team_id).copied().unwrap_or(0)
+    /// Includes the tokens that have expired, and are not removed yet.
+    pub fn count_tokens(&self, team_id: TeamId, kind: TokenKind) -> usize {
+        self.counts.get(&(team_id, kind)).copied().unwrap_or(0)
     }
 
     pub fn count_all_logins(&self) -> usize {
         self.total_login_count
-    }
-
-    pub fn count_static_tokens(&self, team_id: TeamId) -> usize {
-        self.static_counts.get(&team_id).copied().unwrap_or(0)
     }
 
     /// Returns how the audit log names `credential_id`, if a token has it.
@@ -208,11 +234,10 @@ impl Tokens {
     pub(super) fn remove_team(&mut self, team_id: TeamId) {
         let tokens = self.list_with_revoked(team_id, None);
         Vec::from_iter(tokens.map(|(hash, _)| *hash)).iter().for_each(|hash| self.remove(hash));
-        self.login_counts.remove_mut(&team_id);
-        self.static_counts.remove_mut(&team_id);
     }
 
     pub(super) fn remove_logins(&mut self, team_id: TeamId, rule_name: &str) {
+        self.login_cache.record_rule_deletion(rule_name);
         let logins = self.logins.range((team_id, 0)..=(team_id, u64::MAX));
         let logins = logins.filter(|(_, login)| login.rule_name == rule_name);
         let token_hashes: Vec<_> = logins.map(|(id, _)| self.hashes_by_id[id]).collect();
@@ -230,6 +255,10 @@ impl Tokens {
         if let Some(login) = token.create_recorded_login() {
             self.logins.insert_mut((token.team_id, token.credential_id), login);
         }
+        token
+            .cache_sequence
+            .into_iter()
+            .for_each(|it| self.cached_hashes.insert_mut(it, token_hash));
         self.ids.insert_mut((token.credential_id, token_hash));
         self.update_shared_ids(token.credential_id);
         self.update_counts(&token, |count| count + 1);
@@ -238,7 +267,7 @@ impl Tokens {
 
     pub(super) fn revoke(&mut self, token_hash: &TokenHash) {
         if let Some(token) = self.get(token_hash).cloned() {
-            self.insert(*token_hash, Token { is_revoked: true, ..token });
+            self.insert(*token_hash, Token { is_revoked: true, cache_sequence: None, ..token });
         }
     }
 
@@ -246,6 +275,7 @@ impl Tokens {
         if let Some(token) = self.get(token_hash).cloned() {
             self.hashes_by_id.remove_mut(&(token.team_id, token.credential_id));
             self.logins.remove_mut(&(token.team_id, token.credential_id));
+            token.cache_sequence.iter().for_each(|it| _ = self.cached_hashes.remove_mut(it));
             self.ids.remove_mut(&(token.credential_id, *token_hash));
             self.update_shared_ids(token.credential_id);
             self.update_counts(&token, |count| count - 1);
@@ -263,12 +293,12 @@ impl Tokens {
     }
 
     fn update_counts(&mut self, token: &Token, update: fn(usize) -> usize) {
-        if !token.has_oidc_login() {
-            let count = update(self.count_static_tokens(token.team_id));
-            self.static_counts.insert_mut(token.team_id, count);
+        let (team_id, kind) = (token.team_id, token.get_kind());
+        match update(self.count_tokens(team_id, kind)) {
+            0 => _ = self.counts.remove_mut(&(team_id, kind)),
+            count => self.counts.insert_mut((team_id, kind), count),
         }
-        if token.login.is_some() && !token.is_revoked {
-            self.login_counts.insert_mut(token.team_id, update(self.count_logins(token.team_id)));
+        if let TokenKind::JobLogin | TokenKind::RevokedLogin = kind {
             self.total_login_count = update(self.total_login_count);
         }
     }
@@ -276,16 +306,21 @@ impl Tokens {
 
 impl Serialize for Tokens {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer
-            .collect_seq(self.tokens.iter().map(|(hash, token)| (hash, token, &token.profile)))
+        let tokens = self
+            .tokens
+            .iter()
+            .map(|(hash, token)| (hash, token, &token.profile, token.cache_sequence));
+        (Vec::from_iter(tokens), &self.login_cache).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Tokens {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let mut tokens = Self::default();
-        for (token_hash, token, profile) in Vec::<(_, Token, _)>::deserialize(deserializer)? {
-            tokens.insert(token_hash, Token { profile, ..token });
+        let (entries, login_cache): (Vec<(_, Token, _, _)>, _) =
+            Deserialize::deserialize(deserializer)?;
+        let mut tokens = Self { login_cache, ..Self::default() };
+        for (token_hash, token, profile, cache_sequence) in entries {
+            tokens.insert(token_hash, Token { profile, cache_sequence, ..token });
         }
         Ok(tokens)
     }
@@ -340,7 +375,9 @@ impl LedgerState {
     pub fn authenticate(&self, token_hash: &TokenHash) -> Result<&Token, Refusal> {
         let is_valid = |token: &&Token| {
             let wall_time_ms = self.get_expiry_time_ms();
-            !token.is_revoked && token.expires_at_ms.is_none_or(|expiry| wall_time_ms < expiry)
+            !token.is_revoked
+                && !self.tokens.login_cache.is_evicted(token)
+                && token.expires_at_ms.is_none_or(|expiry| wall_time_ms < expiry)
         };
         let token = self.tokens.get(token_hash).filter(is_valid).ok_or(Refusal::Unauthenticated)?;
         self.check_active(token.team_id).map(|()| token)

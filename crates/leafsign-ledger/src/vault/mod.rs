@@ -3,6 +3,7 @@
 //! The functions on seeds hash or decrypt, so they run off the event loop.
 
 mod generation;
+mod tickets;
 mod wrapping;
 
 use std::fmt;
@@ -25,13 +26,14 @@ use crate::state::{CertificateHash, KeyIdentity};
 
 /// The keys that wrap master seeds. They are in no data directory and no backup.
 ///
-/// The keys that authenticate store objects and marks derive from the first one, so they are permanent.
+/// The keys that authenticate store objects, marks and tickets derive from the first one, so they are permanent.
 #[derive(Clone)]
 pub struct KeyEncryptionKey {
     /// Oldest first. A running replica only appends to it.
     wrapping_keys: Arc<RwLock<Vec<WrappingKey>>>,
     record_key: hmac::Key,
     mark_key: hmac::Key,
+    ticket_key: hmac::Key,
 }
 
 impl KeyEncryptionKey {
@@ -44,6 +46,7 @@ impl KeyEncryptionKey {
             wrapping_keys: Arc::new(vec![WrappingKey::new(key_bytes, None)].into()),
             record_key: derive_key(b"leafsign reservation record"),
             mark_key: derive_key(b"leafsign mark"),
+            ticket_key: derive_key(b"leafsign login ticket"),
         }
     }
 

@@ -85,6 +85,15 @@ impl Job {
                         Err(_) => return Ok(JobOutput::ReadFailed { waiter: Some(waiter) }),
                     }
                 }
+                AdminRequest::LogIn(login)
+                    if let Some(token) = token
+                        && let Some(ticket) = token.create_ticket()
+                        && let Some(salt) = snapshot.state.tokens.login_cache.find_salt() =>
+                {
+                    let ticket =
+                        context.key_encryption_key.sign_ticket(salt, &login.token_hash, &ticket);
+                    Ok(AdminReply::CachedLogin { status: snapshot.describe_token(token), ticket })
+                }
                 request => snapshot.describe_result(token_hash, request),
             };
             if has_wire_version_5 {
@@ -318,7 +327,9 @@ impl Snapshot {
                 AdminReply::Approvals(collect_page(statuses, limit, |status| &status.id)?)
             }
             AdminRequest::GetOwnToken => describe_token(Some(authenticate()?))?,
-            AdminRequest::RevokeOwnToken => describe_token(state.tokens.get(token_hash))?,
+            AdminRequest::RevokeOwnToken | AdminRequest::ResumeLogin { .. } => {
+                describe_token(state.tokens.get(token_hash))?
+            }
             AdminRequest::CreateToken { token_hash, .. }
             | AdminRequest::CreateLabeledToken { token_hash, .. }
             | AdminRequest::RotateOwnToken { token_hash }

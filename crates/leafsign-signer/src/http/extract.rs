@@ -1,5 +1,7 @@
 //! The parts of a request's head, with failures as problems.
 
+mod tickets;
+
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
@@ -13,6 +15,7 @@ use leafsign_protocol::{ADMIN_TEAM, ErrorCode, TokenHash, derive_secret, encode,
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub(super) use self::tickets::append_ticket;
 use super::account::Account;
 use super::api::Api;
 use super::headers::{check_headers, find_bearer_token, find_call_identity};
@@ -48,6 +51,8 @@ pub(super) struct Caller {
     pub token_hash: TokenHash,
     pub client: Client,
     identity: Option<CallIdentity>,
+    /// Of a token that the ledger may have evicted.
+    ticket: Option<Box<str>>,
 }
 
 /// A [`Caller`] that a sealed ledger does not refuse at once.
@@ -83,7 +88,9 @@ impl Caller {
         headers: &HeaderMap,
         tolerates_seal: bool,
     ) -> ApiResult<Self> {
-        let token_hash = find_bearer_token(headers).map(TokenHash::from_token);
+        let token = find_bearer_token(headers);
+        let (token_hash, ticket) =
+            (token.map(TokenHash::from_token), token.and_then(tickets::find_ticket));
         let known_client = api.engine.read_core(|core| match core.check_accepting() {
             Err(problem) if !(tolerates_seal && problem.code == ErrorCode::LedgerSealed) => {
                 Err(problem)
@@ -96,7 +103,15 @@ impl Caller {
         check_headers(headers)?;
         let client = known_client.unwrap_or(Client::Connection(connection.number, 0));
         let is_http2 = version == Version::HTTP_2;
-        Ok(Self { api: api.clone(), connection, is_http2, token_hash, client, identity: None })
+        Ok(Self {
+            api: api.clone(),
+            connection,
+            is_http2,
+            token_hash,
+            client,
+            identity: None,
+            ticket,
+        })
     }
 
     /// Whether the ledger has recently accepted the token.
@@ -121,8 +136,15 @@ impl Caller {
     }
 
     async fn submit_request(&self, request: AdminRequest) -> ApiResult<AdminReply> {
+        Ok(match self.ticket {
+            Some(_) => Box::pin(self.submit_with_ticket(request)).await?,
+            None => self.submit_once(request).await?,
+        })
+    }
+
+    async fn submit_once(&self, request: AdminRequest) -> Result<AdminReply, Problem> {
         let (engine, identity) = (&self.api.engine, self.identity.clone());
-        Ok(engine.request_admin(self.connection.number, self.token_hash, request, identity).await?)
+        engine.request_admin(self.connection.number, self.token_hash, request, identity).await
     }
 
     /// Returns the token with the caller's `secret`, or else a new one for `purpose`.

@@ -7,7 +7,7 @@ use axum::body::Body;
 use axum::http::header::CACHE_CONTROL;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
-use leafsign_protocol::admin::AdminRequest;
+use leafsign_protocol::admin::{AdminReply, AdminRequest};
 use leafsign_protocol::http::{LoginBody, LoginRuleList, NewToken};
 use leafsign_protocol::limits::check_name;
 use leafsign_protocol::login::{Login, LoginRule};
@@ -18,11 +18,11 @@ use utoipa_axum::routes;
 
 use super::api::Api;
 use super::body::receive_json;
-use super::extract::{AnonymousCaller, Caller, NoFields, Path, Query, call_ledger};
+use super::extract::{AnonymousCaller, Caller, NoFields, Path, Query, append_ticket, call_ledger};
 use super::headers::find_bearer_token;
 use super::id_tokens::{UnverifiedToken, VerifiedToken, refuse_token};
 use super::problem::{ApiError, ApiResult};
-use crate::core::Client;
+use crate::core::{Client, create_unavailable_problem};
 
 /// The pool's cost of verifying an ID token: about 100 µs.
 const VERIFICATION_COST: usize = 5000;
@@ -59,7 +59,11 @@ async fn log_in(
     // The ledger ignores the caller's token in a login, and its reply names the team. So a subject's
     // logins count toward their connection until one succeeds, and then toward its team.
     caller.token_hash = login.hash_subject();
-    let status = call_ledger!(caller, AdminRequest::LogIn(login), Token);
+    let (status, token) = match caller.request_admin(AdminRequest::LogIn(login)).await? {
+        AdminReply::Token(status) => (status, token),
+        AdminReply::CachedLogin { status, ticket } => (status, append_ticket(&token, &ticket)),
+        _ => return Err(create_unavailable_problem("the ledger's reply is no token").into()),
+    };
     let token = NewToken { id: status.id, token, expires_at_ms: status.expires_at_ms };
     Ok((StatusCode::CREATED, [(CACHE_CONTROL, "no-store")], Json(token)))
 }

@@ -154,8 +154,7 @@ impl SignCall {
             )));
         }
         let requests = [(add_digest(self.request, digest), message)];
-        let pending =
-            caller.api.engine.request_signatures(caller.connection.number, requests).swap_remove(0);
+        let pending = caller.request_signatures(requests).await.swap_remove(0);
         let signature = wait_for_signature(caller, &key_name, self.format, pending).await?;
         Ok(match self.is_reply_json {
             true => {
@@ -223,7 +222,7 @@ async fn sign_batch(
     }
     reservation.shrink_to(body_bytes + BATCH_RESULT_BYTES * checks.len() as u64);
     let mut signatures = Vec::with_capacity(requests.len());
-    for pending in caller.api.engine.request_signatures(caller.connection.number, requests) {
+    for pending in caller.request_signatures(requests).await {
         signatures.push(wait_for_signature(&caller, &key_name, format, pending).await);
     }
     if let Some(problem) = find_shared_problem(&signatures) {

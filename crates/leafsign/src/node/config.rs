@@ -62,6 +62,8 @@ pub struct LedgerConfig {
     pub max_history_rate: Option<u64>,
     /// See [`leafsign_ledger::storage::IndexOptions::max_filter_len`].
     pub max_filter_len: Option<u64>,
+    /// See [`ReplicaConfig::login_table_len`].
+    pub login_table_len: Option<usize>,
 }
 
 impl LedgerConfig {
@@ -127,6 +129,7 @@ impl LedgerConfig {
         config.min_free_bytes = self.min_free_bytes.unwrap_or(config.min_free_bytes);
         config.max_catch_up_len = self.max_catch_up_len.unwrap_or(config.max_catch_up_len);
         config.max_history_rate = self.max_history_rate.unwrap_or(config.max_history_rate);
+        config.login_table_len = self.login_table_len.unwrap_or(config.login_table_len);
         let index = &mut config.storage.index;
         index.max_filter_len = self.max_filter_len.unwrap_or(index.max_filter_len);
         config.storage.thread_count = std::thread::available_parallelism()?.get();

@@ -10,13 +10,12 @@ use leafsign_protocol::{DeviceProfile, Refusal, Sectors, TeamId, TokenHash};
 use super::approvals::{self, authorize_events};
 use super::controls;
 use super::entry::{EntryBuilder, Event};
-use super::logins::{create_login_rule, decide_login, delete_login_rule};
+use super::logins::{Logins, create_login_rule, decide_login, delete_login_rule};
 use super::operations::{find_outcome, record_outcome};
 use super::prebuilding::check_prebuilt_leaves;
 use super::refusals::RecentRefusals;
 use super::repeated_seeds::check_key_is_new;
-use super::rule_index::RuleIndex;
-use super::tokens::{TokenRequest, create_token, revoke_token, rotate_token};
+use super::tokens::{TokenRequest, create_token, revoke_team_token, rotate_token};
 use crate::replica::messages::KeyCreation;
 use crate::state::limits::{MAX_DESCRIPTION_BYTES, MAX_KEY_COUNT};
 use crate::state::{
@@ -77,7 +76,7 @@ fn find_import_start(state: &LedgerState, spec: &KeySpec) -> Result<Option<u64>,
 
 pub(super) fn decide_admin_request(
     entry: &mut EntryBuilder,
-    rule_index: &mut RuleIndex,
+    logins: &mut Logins,
     refusals: &mut RecentRefusals,
     signer_index: Option<u64>,
     operation_id: u128,
@@ -111,13 +110,24 @@ pub(super) fn decide_admin_request(
     }
     let is_admin = entry.get_state().authenticate_admin(token_hash).is_ok();
     let may_succeed = is_admin
-        || matches!(request, AdminRequest::LogIn(_))
+        || request.is_login()
         || (request.is_self_service() && entry.get_state().authenticate(token_hash).is_ok());
     if may_succeed && refusals.is_superseded(key, signer_index) {
         return create_answer(Err(Refusal::TreeNotReady));
     }
+    let added_token = match &request {
+        AdminRequest::LogIn(login) => Some(login.token_hash),
+        request => Some(*token_hash).filter(|_| request.is_login()),
+    };
     let result = match request {
-        AdminRequest::LogIn(login) => decide_login(entry, rule_index, operation_id, &login),
+        AdminRequest::LogIn(login) => decide_login(entry, logins, operation_id, &login),
+        AdminRequest::ResumeLogin { ticket } => {
+            (logins.admission.resume_login(entry, *token_hash, &ticket)).map(|event| {
+                event
+                    .into_iter()
+                    .for_each(|it| entry.decide_change(operation_id, Some(token_hash), it))
+            })
+        }
         request => create_events(entry.get_state(), token_hash, request)
             .and_then(|events| authorize_events(entry, operation_id, token_hash, events))
             .map(|events| {
@@ -132,6 +142,12 @@ pub(super) fn decide_admin_request(
         return create_answer(result);
     }
     let result = result.map_err(Refusal::prepare_for_log);
+    // Outcomes at the rate of cached logins would exceed the cache. A late copy of one finds its token,
+    // its revocation or no rule, or else gives the same holder the same token again.
+    let token = added_token.and_then(|hash| entry.get_state().tokens.get(&hash));
+    if result.is_ok() && token.is_some_and(|token| token.cache_sequence.is_some()) {
+        return create_answer(result);
+    }
     // Anybody can cause the other refusals, so they must not grow the state.
     if result.is_ok() || is_admin {
         record_outcome(entry, key, &result);
@@ -233,12 +249,13 @@ fn create_events(
             vec![create(&team, token_hash, expires_in_seconds, role, Some(label))?]
         }
         AdminRequest::RevokeToken { team, id } => {
-            state.authenticate_maintainer(caller_hash, &team)?;
-            vec![revoke_token(state, &team, &id)?]
+            let caller = state.authenticate_maintainer(caller_hash, &team)?;
+            vec![revoke_team_token(state, caller, &team, &id)?]
         }
         AdminRequest::RevokeOwnToken => {
-            let team = state.teams.get(state.authenticate(caller_hash)?.team_id);
-            vec![revoke_token(state, &team.name, &caller_hash.to_token_id())?]
+            let caller = state.authenticate(caller_hash)?;
+            let team = &state.teams.get(caller.team_id).name;
+            vec![revoke_team_token(state, caller, team, &caller_hash.to_token_id())?]
         }
         AdminRequest::RotateOwnToken { token_hash } => {
             rotate_token(state, caller_hash, token_hash)?

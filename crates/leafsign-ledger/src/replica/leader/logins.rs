@@ -1,5 +1,7 @@
 //! Decides changes to the login rules, and which team a verified ID token acts as.
 
+mod admission;
+
 use std::collections::BTreeSet;
 
 use leafsign_protocol::Refusal;
@@ -10,23 +12,23 @@ use leafsign_protocol::limits::{
 use leafsign_protocol::login::{Login, LoginRule, MAX_RECORDED_CLAIM_BYTES};
 use leafsign_protocol::people::Person;
 
+use self::admission::LoginAdmission;
 use super::controls::check_version;
 use super::entry::{EntryBuilder, Event};
 use super::rule_index::RuleIndex;
 use super::tokens::check_role;
+use crate::ReplicaConfig;
 use crate::state::{
-    ADMIN_TEAM_ID, AdminEvent, LedgerState, Token, TokenCreation, TokenLogin, TokenProfile,
+    ADMIN_TEAM_ID, AdminEvent, LedgerState, Token, TokenCreation, TokenKind, TokenLogin,
+    TokenProfile,
 };
 use crate::storage::MAX_ATTRIBUTION_LEN;
 
 const TOKEN_LIFETIME_MS: u64 = 3_600_000;
 /// The encoded rules; 20,000 of a usual size. One reply lists them all.
 const MAX_RULE_BYTES: usize = 4 << 20;
-/// Bounds the state that one team's pipelines can add. An expired token counts until it is removed.
-const MAX_TEAM_LOGIN_COUNT: usize = 10_000;
-/// Above this many logins of all teams, each team may have [`GUARANTEED_LOGIN_COUNT`].
-const MAX_SHARED_LOGIN_COUNT: usize = 20 * MAX_TEAM_LOGIN_COUNT;
-const GUARANTEED_LOGIN_COUNT: usize = 100;
+/// Of one team. An expired token counts until it is removed.
+const MAX_PERSON_LOGIN_COUNT: usize = 10_000;
 
 const _: () = assert!(
     MAX_ANNOTATION_COUNT * (MAX_ANNOTATION_NAME_LEN + MAX_ANNOTATION_VALUE_LEN + 4)
@@ -34,6 +36,19 @@ const _: () = assert!(
         + 2
         <= MAX_ATTRIBUTION_LEN
 );
+
+/// What the leader keeps to decide logins.
+#[derive(Clone, Debug)]
+pub struct Logins {
+    rule_index: RuleIndex,
+    pub admission: LoginAdmission,
+}
+
+impl Logins {
+    pub fn new(config: &ReplicaConfig) -> Self {
+        Self { rule_index: RuleIndex::default(), admission: LoginAdmission::new(config) }
+    }
+}
 
 pub fn create_login_rule(
     state: &LedgerState,
@@ -89,7 +104,7 @@ pub fn delete_login_rule(state: &LedgerState, name: String) -> Result<Event, Ref
 /// A copy of a login finds its token, and changes nothing.
 pub fn decide_login(
     entry: &mut EntryBuilder,
-    rule_index: &mut RuleIndex,
+    Logins { rule_index, admission }: &mut Logins,
     operation_id: u128,
     login: &Login,
 ) -> Result<(), Refusal> {
@@ -104,23 +119,31 @@ pub fn decide_login(
     let recorded =
         TokenLogin { rule_name: rule.name.clone(), claims: rule.select_recorded_claims(login)? };
     let owner = rule.role.map(|_| Person::from_claims(&login.claims)).transpose()?;
-    let max_login_count = match state.tokens.count_all_logins() {
-        ..MAX_SHARED_LOGIN_COUNT => MAX_TEAM_LOGIN_COUNT,
-        _ => GUARANTEED_LOGIN_COUNT,
-    };
-    match state.authenticate(&token_hash) {
-        Ok(token) if token.login.as_deref() == Some(&recorded) => return Ok(()),
+    match state.tokens.get(&token_hash) {
+        Some(token)
+            if token.login.as_deref() == Some(&recorded)
+                && state.authenticate(&token_hash).is_ok() =>
+        {
+            return Ok(());
+        }
         _ if state.tokens.is_id_taken(&token_hash) => {
             return Err(Refusal::AlreadyExists(format!("token {}", token_hash.to_token_id())));
         }
-        _ if state.tokens.count_logins(team_id) >= max_login_count => {
-            return Err(Refusal::Forbidden(format!(
-                "team {:?} has reached the limit of {max_login_count} logins in two hours; run \
-                 `leafsign login` once per job, not once per command",
-                rule.team
-            )));
-        }
         _ => {}
+    }
+    let (has_room, limit) = match owner {
+        Some(_) => {
+            let count = state.tokens.count_tokens(team_id, TokenKind::PersonLogin);
+            (count < MAX_PERSON_LOGIN_COUNT, MAX_PERSON_LOGIN_COUNT)
+        }
+        None => (admission.has_room(state, team_id), admission.get_team_limit(state)),
+    };
+    if !has_room && (owner.is_some() || !state.header.has_version_5()) {
+        return Err(Refusal::Forbidden(format!(
+            "team {:?} has reached the limit of {limit} logins in two hours; run \
+             `leafsign login` once per job, not once per command",
+            rule.team
+        )));
     }
     let subject = login.claims.get("sub").unwrap_or_default();
     let mut description =
@@ -128,15 +151,16 @@ pub fn decide_login(
     if let Some(role) = rule.role {
         description += &format!(" (role {}, issuer {:?})", role.as_str(), rule.issuer);
     }
-    let creation = TokenCreation {
-        token_hash,
-        team_id,
-        expires_at_ms: Some(state.header.clock.wall_time_ms + TOKEN_LIFETIME_MS),
-        role: rule.get_role(),
-        login: Some(recorded),
-        profile: TokenProfile { label: None, owner },
+    let now_ms = state.header.clock.wall_time_ms;
+    let expires_at_ms = now_ms + TOKEN_LIFETIME_MS;
+    let event = if has_room {
+        let (role, profile) = (rule.get_role(), TokenProfile { label: None, owner });
+        let (expires_at_ms, login) = (Some(expires_at_ms), Some(recorded));
+        TokenCreation { token_hash, team_id, expires_at_ms, role, login, profile }.into_event()
+    } else {
+        admission.cache_login(entry, token_hash, team_id, recorded, (now_ms, expires_at_ms))?
     };
-    entry.decide_change(operation_id, Some(&token_hash), (creation.into_event(), description));
+    entry.decide_change(operation_id, Some(&token_hash), (event, description));
     Ok(())
 }
 

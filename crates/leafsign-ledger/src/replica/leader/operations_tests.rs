@@ -7,16 +7,18 @@ use leafsign_protocol::admin::{AdminRequest, TeamSpec, TokenRole};
 use leafsign_protocol::login::{Login, LoginRule};
 use leafsign_protocol::operation::{CallIdentity, OPERATION_LIFETIME_MS};
 use leafsign_protocol::operator::AdminTokenChange;
-use leafsign_protocol::{Refusal, TokenHash};
+use leafsign_protocol::{Refusal, Slot, TokenHash};
 
 use super::admin::decide_admin_request;
 use super::entry::EntryBuilder;
+use super::logins::Logins;
 use super::operations::find_outcome;
 use super::refusals::RecentRefusals;
 use super::tokens::decide_admin_token_change;
 use crate::replica::io::Now;
 use crate::state::tests::fixture::{ADMIN_TOKEN, Fixture, ORIGIN};
 use crate::state::{Answer, CLUSTER_VERSION, Decision, OperationKey};
+use crate::{KeyEncryptionKey, ReplicaConfig};
 
 const NEW_TOKEN: TokenHash = TokenHash([2; 32]);
 const NOW_MS: u64 = 1_800_000_000_000;
@@ -44,7 +46,7 @@ impl Harness {
         let is_login = matches!(request, AdminRequest::LogIn(_));
         let answer = decide_admin_request(
             &mut self.entry,
-            &mut Default::default(),
+            &mut Logins::new(&ReplicaConfig::new(Slot(0), 1, KeyEncryptionKey::new(&[0; 32]))),
             &mut self.refusals,
             Some(self.signer_index),
             create_operation_id(NOW_MS, nonce),

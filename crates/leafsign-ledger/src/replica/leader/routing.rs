@@ -59,6 +59,8 @@ impl Leader {
             );
         }
         maintenance::remove_expired_tokens(entry);
+        let finished_count = self.round_count - self.rounds.len() as u64;
+        self.logins.admission.remove_evicted_logins(entry, self.round_count, finished_count);
         self.checkpoints.decide_if_due(entry, context, cluster.last_refused_index);
         if let Some(cluster_version) = cluster.common_version {
             maintenance::raise_version(entry, cluster_version);
@@ -203,7 +205,7 @@ impl Leader {
                     let needs_record = admin::may_change_controls(entry.get_state(), &request);
                     let answer = admin::decide_admin_request(
                         entry,
-                        &mut self.rule_index,
+                        &mut self.logins,
                         &mut self.refusals,
                         signer_index,
                         operation_id,

@@ -121,16 +121,9 @@ impl Harness {
         request: AdminRequest,
     ) -> Result<(), Refusal> {
         self.leader.entry.open_batch();
-        let Leader { entry, rule_index, refusals, .. } = &mut self.leader;
-        let answer = admin::decide_admin_request(
-            entry,
-            rule_index,
-            refusals,
-            None,
-            id,
-            &token_hash,
-            request,
-        );
+        let Leader { entry, logins, refusals, .. } = &mut self.leader;
+        let answer =
+            admin::decide_admin_request(entry, logins, refusals, None, id, &token_hash, request);
         entry.answer(ORIGIN, answer);
         match self.commit().remove(0) {
             Reply::Answer(Answer::Admin { result, .. }) => result,

@@ -10,14 +10,17 @@ use super::controls::check_version;
 use super::entry::{EntryBuilder, Event};
 use super::operations::{find_outcome, record_outcome};
 use crate::state::{
-    ADMIN_TEAM_ID, AdminEvent, Answer, Decision, LedgerState, OperationKey, Origin, Token,
-    TokenCreation, TokenLogin, TokenProfile,
+    ADMIN_TEAM_ID, AdminEvent, Answer, ControlEvent, Decision, LedgerState, OperationKey, Origin,
+    Token, TokenCreation, TokenKind, TokenLogin, TokenProfile,
 };
 
 /// Bounds the size of one entry.
 const MAX_REPAIRED_ID_COUNT: usize = 64;
 /// Bounds the state that a team can add by itself. A revoked token is kept, and so counts.
 const MAX_SELF_SERVICE_TOKEN_COUNT: usize = 10_000;
+
+/// A revocation moves a cached login into the table, so a team can do that only this often in two hours.
+const MAX_SELF_REVOKED_LOGIN_COUNT: usize = 1000;
 
 /// Who creates a token.
 pub struct Creator {
@@ -203,7 +206,9 @@ fn check_new_token(
         return Err(Refusal::AlreadyExists(format!("token {}", token_hash.to_token_id())));
     }
     let is_admin = matches!(caller_role, TokenRole::Admin | TokenRole::Manager);
-    if !is_admin && state.tokens.count_static_tokens(team_id) >= MAX_SELF_SERVICE_TOKEN_COUNT {
+    if !is_admin
+        && state.tokens.count_tokens(team_id, TokenKind::Static) >= MAX_SELF_SERVICE_TOKEN_COUNT
+    {
         return Err(Refusal::Forbidden(format!(
             "the team has {MAX_SELF_SERVICE_TOKEN_COUNT} tokens, revoked ones included, so only an admin \
              can create more"
@@ -212,8 +217,40 @@ fn check_new_token(
     Ok(())
 }
 
+/// Like [`revoke_token`], and also revokes a login that the cache may have evicted.
+pub fn revoke_team_token(
+    state: &LedgerState,
+    caller: &Token,
+    team: &str,
+    id: &str,
+) -> Result<Event, Refusal> {
+    let (CredentialId(credential_id), team_id) =
+        (CredentialId::parse(id)?, state.teams.find_team(team)?);
+    let (tokens, now_ms) = (&state.tokens, state.get_expiry_time_ms());
+    let may_be_evicted = tokens.login_cache.may_lack_tokens(now_ms)
+        && tokens.list_with_id(credential_id).next().is_none()
+        && state.list_team_rules(team_id).any(|rule| rule.role.is_none());
+    let is_cached =
+        tokens.find_by_id(team_id, id).is_some_and(|(_, it)| it.cache_sequence.is_some());
+    if (may_be_evicted || is_cached)
+        && caller.team_id != ADMIN_TEAM_ID
+        && tokens.count_tokens(team_id, TokenKind::RevokedLogin) >= MAX_SELF_REVOKED_LOGIN_COUNT
+    {
+        return Err(Refusal::Forbidden(format!(
+            "the team has revoked {MAX_SELF_REVOKED_LOGIN_COUNT} logins in two hours, so only an admin can \
+             revoke this one; it expires within an hour"
+        )));
+    }
+    if !may_be_evicted {
+        return revoke_token(state, team, id);
+    }
+    let id = format_token_id(credential_id);
+    let event = AdminEvent::Control(ControlEvent::RevokeEvictedLogin { team_id, credential_id });
+    Ok((event, format!("revoke token {id} of team {team}, if that is an evicted login")))
+}
+
 /// The last admin token can be revoked too, since the operator can issue another.
-pub fn revoke_token(state: &LedgerState, team: &str, id: &str) -> Result<Event, Refusal> {
+fn revoke_token(state: &LedgerState, team: &str, id: &str) -> Result<Event, Refusal> {
     // A refusal goes to the log, and must not quote an `id` that is the token itself.
     CredentialId::parse(id)?;
     let (&token_hash, _) = (state.tokens)

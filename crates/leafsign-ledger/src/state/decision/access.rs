@@ -41,6 +41,26 @@ pub enum ControlEvent {
     Retire(KeyIndex),
     /// Removes the team's tokens, login rules, grants and approvals. Its name stays for the audit log.
     DeleteTeam(TeamId),
+    CacheLogin(Box<CachedLogin>),
+    /// Revokes a token that only its ticket may still have.
+    RevokeEvictedLogin {
+        team_id: TeamId,
+        credential_id: u64,
+    },
+}
+
+/// A job's token that enters the cache of logins, for the first time or again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CachedLogin {
+    pub token_hash: TokenHash,
+    pub team_id: TeamId,
+    pub created_at_ms: u64,
+    pub expires_at_ms: u64,
+    pub login: TokenLogin,
+    /// The cache then keeps this many logins.
+    pub capacity: u64,
+    /// For a cache that has none yet.
+    pub salt: Option<u128>,
 }
 
 /// How many people must approve.

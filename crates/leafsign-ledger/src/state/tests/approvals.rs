@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::admin::approvals::{ApprovalId, ApprovalState};
+use leafsign_protocol::login::LoginRule;
 use leafsign_protocol::operator::OperatorId;
 use leafsign_protocol::people::Person;
 use leafsign_protocol::{MessageDigest, TeamId, TokenHash};
@@ -106,9 +107,36 @@ impl Fixture {
         })]);
         let team_id = self.state.teams.find_team("deleted").unwrap();
         let claims = [("ref".into(), "refs/tags/*".into())].into();
-        let admin = self.state.tokens.get(&ADMIN_TOKEN).cloned();
-        assert!(admin.is_some_and(|token| !token.is_revoked), "the fixture's admin token is valid");
+        let rule = LoginRule {
+            name: "cached".into(),
+            team: "deleted".into(),
+            issuer: "https://ci.example".into(),
+            audience: "leafsign".into(),
+            claims: [("sub".into(), "job".into())].into(),
+            role: None,
+        };
+        let cache_login = |byte| {
+            ControlEvent::CacheLogin(Box::new(CachedLogin {
+                token_hash: TokenHash([byte; 32]),
+                team_id,
+                created_at_ms: 0,
+                expires_at_ms: 1 << 50,
+                login: TokenLogin { rule_name: "cached".into(), ..TokenLogin::default() },
+                capacity: 1,
+                salt: Some(7),
+            }))
+        };
+        let admin =
+            TokenCreation { role: TokenRole::Admin, ..create_approver(ADMIN_TOKEN, "carol") };
+        self.apply_valid([
+            Decision::RemoveTokens { token_hashes: vec![ADMIN_TOKEN] },
+            create_change(admin.into_event()),
+            create_change(AdminEvent::SetLoginRule(rule)),
+        ]);
         for event in [
+            cache_login(0xc0),
+            cache_login(0xc1),
+            ControlEvent::RevokeEvictedLogin { team_id, credential_id: 7 },
             ControlEvent::SetGrantClaims { team_id, key_index: KEY, claims },
             ControlEvent::ScheduleRetirement { key_index: KEY, delay_seconds: 1000 },
             ControlEvent::CancelRetirement(KEY),
@@ -266,12 +294,4 @@ fn a_checkpoint_keeps_the_owners_and_the_votes() {
     fixture.assert_refused(create_control(ALICE_AGAIN, ControlEvent::Approve(id)));
     fixture.apply_valid(create_control(BOB, ControlEvent::Approve(id)));
     assert!(fixture.try_binding(ADMIN_TEAM_ID, "a"));
-}
-
-#[test]
-fn applies_each_control_event() {
-    let mut fixture = Fixture::with_lease(100);
-    fixture.apply_valid([Decision::RaiseVersion { cluster_version: 5 }]);
-    fixture.apply_each_control_event();
-    assert_eq!(Fixture::replay(&fixture.entries).state.encode(), fixture.state.encode());
 }

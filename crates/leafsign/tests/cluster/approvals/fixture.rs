@@ -2,11 +2,11 @@
 
 use std::ops::Deref;
 
-use leafsign_testkit::cluster::{Node, wait_until};
+use leafsign_testkit::cluster::{ClusterBuilder, Node, wait_until};
 use serde_json::Value;
 
 use super::provider::Provider;
-use crate::signing_fixture::Fixture;
+use crate::signing_fixture::{Fixture, create_builder};
 
 /// The team `boot` has a grant of the key `key`, and the people of the team `security` approve.
 pub struct ReleaseCluster {
@@ -25,7 +25,11 @@ impl Deref for ReleaseCluster {
 impl ReleaseCluster {
     /// The key requires no approvals yet.
     pub fn start() -> Self {
-        let (fixture, provider) = (Fixture::start("h10w4"), Provider::start());
+        Self::start_with(create_builder())
+    }
+
+    pub fn start_with(builder: ClusterBuilder<'_>) -> Self {
+        let (fixture, provider) = (Fixture::start_with(builder, "h10w4"), Provider::start());
         let config = fixture.load_config();
         let fields =
             format!("endpoints = {:?}\nca_file = {:?}\n", config.endpoints, config.ca_file);
@@ -82,6 +86,9 @@ impl ReleaseCluster {
 
     /// Copies the signers first, so that none knows an entry that the replicas' copies lack.
     pub fn copy_data(&self, label: &str) {
+        // A restore keeps only the entries that a later one shows to be committed.
+        let token = self.runtime.block_on(self.client.create_token("admin", None)).unwrap();
+        self.runtime.block_on(self.client.revoke_token("admin", &token.id)).unwrap();
         self.cluster
             .signers
             .iter()
@@ -95,7 +102,9 @@ impl ReleaseCluster {
         self.cluster.list_nodes().for_each(|node| node.restore_data(label));
         self.cluster.list_nodes().for_each(Node::start);
         let command = "leafsign recover --restored --yes";
-        wait_until(command, || self.is_successful(command).then_some(()));
+        wait_until(command, || {
+            self.find_error(command).inspect(|error| eprintln!("{error}")).is_none().then_some(())
+        });
         self.cluster.wait_until_ready();
         self.run_json("team resume --all");
     }

@@ -1,5 +1,6 @@
 //! People, approvals and retirement.
 
+mod cached_logins;
 mod fixture;
 mod people;
 mod provider;
@@ -187,7 +188,6 @@ fn no_restore_undoes_the_requirement_or_revives_an_approval() {
     let sign = format!("{} sign --key key a", cluster.format_job_command());
     let id = cluster.expect_pending(&sign);
     cluster.approve(&id, &["alice", "bob"]);
-    cluster.get_status();
     cluster.copy_data("approved");
     cluster.run_json(&format!("approval reject {id}"));
     cluster.restore_data("approved");

@@ -1,10 +1,12 @@
 //! The leader's checks of a login.
 
 use leafsign_protocol::login::{Login, LoginRule};
+use leafsign_protocol::operation::CallIdentity;
 
 use super::*;
-use crate::state::AdminEvent;
+use crate::replica::leader::logins::Logins;
 use crate::state::tests::fixture::SESSION;
+use crate::state::{AdminEvent, TokenKind};
 
 impl Harness {
     fn with_login_rule() -> Self {
@@ -21,19 +23,123 @@ impl Harness {
         harness
     }
 
+    /// The team keeps 3 logins in the table, and the cache has 20.
+    fn with_small_table() -> Self {
+        let mut harness = Self::with_login_rule();
+        let config = ReplicaConfig::new(Slot(0), 1, KeyEncryptionKey::new(&[0; 32]));
+        harness.leader.logins = Logins::new(&ReplicaConfig { login_table_len: 60, ..config });
+        harness
+    }
+
+    fn raise_version(&mut self, cluster_version: u32) {
+        self.leader.entry.decide(Decision::RaiseVersion { cluster_version });
+        self.commit();
+    }
+
+    /// Sends the login of job `number` with a start time, as a signer does.
+    fn log_in_job(&mut self, number: u32) -> Result<TokenHash, Refusal> {
+        let token_hash = TokenHash::from_token(&number.to_string());
+        let started_at_ms = self.leader.get_state().get_call_time_ms();
+        let id = CallIdentity { started_at_ms, nonce: number.to_string() }.derive_operation_id(&());
+        let request = AdminRequest::LogIn(create_login(token_hash, u64::MAX));
+        self.run_operation(id, TokenHash::default(), request).map(|()| token_hash)
+    }
+
+    /// All but `open_count` of the rounds that have started are finished.
+    fn remove_evicted_logins(&mut self, started_count: u64, open_count: u64) {
+        let Leader { logins, entry, .. } = &mut self.leader;
+        logins.admission.remove_evicted_logins(entry, started_count, started_count - open_count);
+        self.commit();
+    }
+
+    fn create_resumption(&self, token_hash: TokenHash) -> AdminRequest {
+        let tokens = &self.applied.state.tokens;
+        let (salt, ticket) =
+            (tokens.login_cache.find_salt(), tokens.get(&token_hash).unwrap().create_ticket());
+        let ticket = KeyEncryptionKey::new(&[0; 32]).sign_ticket(
+            salt.unwrap(),
+            &token_hash,
+            &ticket.unwrap(),
+        );
+        AdminRequest::ResumeLogin { ticket }
+    }
+
     fn log_in(&mut self, token_hash: TokenHash, expiry_seconds: u64) -> Result<(), Refusal> {
-        let expiry = expiry_seconds.to_string();
-        let claims = [
-            ("iss", "https://issuer.example"),
-            ("sub", "job"),
-            ("repository", "acme/camera"),
-            ("ref", "main"),
-            ("exp", &expiry),
-        ];
-        let (audiences, claims) = (vec!["leafsign".into()], claims.into_iter().collect());
-        let login = Login { audiences, claims, team: None, token_hash, role: None };
+        let login = create_login(token_hash, expiry_seconds);
         self.run_admin(TokenHash::default(), AdminRequest::LogIn(login))
     }
+}
+
+fn create_login(token_hash: TokenHash, expiry_seconds: u64) -> Login {
+    let expiry = expiry_seconds.to_string();
+    let claims = [
+        ("iss", "https://issuer.example"),
+        ("sub", "job"),
+        ("repository", "acme/camera"),
+        ("ref", "main"),
+        ("exp", &expiry),
+    ];
+    let (audiences, claims) = (vec!["leafsign".into()], claims.into_iter().collect());
+    Login { audiences, claims, team: None, token_hash, role: None }
+}
+
+#[test]
+fn admits_any_count_of_logins_in_a_bounded_state() {
+    let mut harness = Harness::with_small_table();
+    harness.raise_version(4);
+    let results = [0, 1, 2, 3].map(|number| harness.log_in_job(number).is_ok());
+    assert_eq!(results, [true, true, true, false], "cluster version 4 has no cache");
+    harness.raise_version(5);
+    let mut measure_state = |numbers: std::ops::Range<u32>| {
+        for number in numbers {
+            harness.log_in_job(number).unwrap();
+            harness.remove_evicted_logins(0, 0);
+        }
+        let state = &harness.applied.state;
+        leafsign_protocol::encode(&(&state.tokens, &state.operations)).len()
+    };
+    let (first_len, second_len) = (measure_state(4..500), measure_state(500..3000));
+    // The encoded lengths of numbers vary.
+    assert!(second_len < first_len + 100, "the state grew from {first_len} to {second_len} bytes");
+}
+
+#[test]
+fn keeps_an_evicted_login_while_a_round_may_bind_its_requests() {
+    let mut harness = Harness::with_small_table();
+    harness.raise_version(5);
+    let token_hash =
+        (0..24).map(|number| harness.log_in_job(number).unwrap()).collect::<Vec<_>>()[3];
+    assert_eq!(harness.sign(token_hash, 1), Err(Refusal::Unauthenticated));
+    for (started_count, open_count, expected) in [(5, 2, true), (9, 5, true), (9, 4, false)] {
+        harness.remove_evicted_logins(started_count, open_count);
+        assert_eq!(harness.applied.state.tokens.get(&token_hash).is_some(), expected);
+    }
+}
+
+#[test]
+fn resumes_a_login_only_with_its_unchanged_ticket_and_before_its_expiry() {
+    let mut harness = Harness::with_small_table();
+    harness.raise_version(5);
+    let token_hashes = Vec::from_iter((0..5).map(|number| harness.log_in_job(number).unwrap()));
+    let [first, second] =
+        [3, 4].map(|index| (token_hashes[index], harness.create_resumption(token_hashes[index])));
+    (5..30).for_each(|number| _ = harness.log_in_job(number).unwrap());
+    let AdminRequest::ResumeLogin { ticket } = &first.1 else { unreachable!() };
+    for index in 0..ticket.len() {
+        let mut ticket = ticket.clone();
+        ticket[index] ^= 1;
+        assert_eq!(
+            harness.run_admin(first.0, AdminRequest::ResumeLogin { ticket }),
+            Err(Refusal::Unauthenticated)
+        );
+    }
+    assert_eq!(harness.run_admin(second.0, first.1.clone()), Err(Refusal::Unauthenticated));
+    harness.advance_time(3_599_000);
+    assert_eq!(harness.run_admin(first.0, first.1), Ok(()));
+    assert!(harness.sign(first.0, 1).is_ok());
+    harness.advance_time(1000);
+    assert_eq!(harness.sign(first.0, 2), Err(Refusal::Unauthenticated));
+    assert_eq!(harness.run_admin(second.0, second.1), Err(Refusal::Unauthenticated));
 }
 
 #[test]
@@ -86,7 +192,9 @@ fn counts_no_revoked_login_against_the_limit() {
     let count_logins = |harness: &Harness| {
         let state = &harness.applied.state;
         (
-            state.tokens.count_logins(state.teams.find_team("camera").unwrap()),
+            state
+                .tokens
+                .count_tokens(state.teams.find_team("camera").unwrap(), TokenKind::JobLogin),
             state.tokens.count_all_logins(),
         )
     };
@@ -94,7 +202,7 @@ fn counts_no_revoked_login_against_the_limit() {
     assert_eq!(count_logins(&harness), (1, 1));
     let request = AdminRequest::RevokeToken { team: "camera".into(), id: token_hash.to_token_id() };
     harness.run_admin(ADMIN_TOKEN, request).unwrap();
-    assert_eq!(count_logins(&harness), (0, 0));
+    assert_eq!(count_logins(&harness).0, 0);
 }
 
 #[test]

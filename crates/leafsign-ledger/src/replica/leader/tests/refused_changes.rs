@@ -16,7 +16,7 @@ fn assert_copy_is_unconfirmed(alter_teams: fn(&mut Teams, Teams)) {
         AdminRequest::CreateTeam(TeamSpec { name: "camera".into(), ..TeamSpec::default() });
     harness.run_admin(ADMIN_TOKEN, request.clone()).unwrap();
 
-    let Harness { applied, leader: Leader { entry, rule_index, refusals, .. }, .. } = &mut harness;
+    let Harness { applied, leader: Leader { entry, logins, refusals, .. }, .. } = &mut harness;
     let mut state = applied.state.clone();
     alter_teams(&mut state.teams, original_teams);
     *entry = EntryBuilder::new(entry.get_now(), state, applied.state.history.get_next_index());
@@ -33,7 +33,7 @@ fn assert_copy_is_unconfirmed(alter_teams: fn(&mut Teams, Teams)) {
     entry.open_batch();
     let answer = admin::decide_admin_request(
         entry,
-        rule_index,
+        logins,
         refusals,
         None,
         operation_id,

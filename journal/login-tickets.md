@@ -1,0 +1,33 @@
+# Any number of logins in a bounded state
+
+**Problem.** Each login's token stayed in the replicated state for two hours, so all teams together got 200,000. Release day, at 100 signatures per login, reaches that in 28 minutes.
+Jobs that sign one file each would need 86 million tokens, and their recorded outcomes another 2 million entries.
+
+| option | result |
+|---|---|
+| A larger limit | 86 million tokens with their claims are tens of gigabytes in each checkpoint. |
+| Short-lived tokens | Breaks `export LEAFSIGN_TOKEN=$(leafsign login)`, which is promised an hour. |
+| Evict the oldest, and answer 401 | The same, and at 12,000 logins a second a token lives for 17 s. |
+| Stateless tokens, checked on every request | Each request to sign carries the claims and an HMAC through the leader. That slows every signature, and release 0.4.0's signers cannot send them. |
+| Tokens in the archive | A disk lookup before each authorization, on the leader's path. |
+| **A cache, and a ticket in the token that refills it** | Chosen. A request to sign is unchanged. A token that is still cached costs nothing more. |
+
+Only a login that the table would have refused gets a ticket, so nothing that worked before changes.
+
+**Eviction by count, not by time.** With a residence of 10 s, every longer job would pay extra round trips on release day. A cache of 66,667 keeps a login for 9 minutes at 120 a second, and for 5 s at 12,000.
+
+**What ends a ticket** must stay in the state, and each such entry is bounded:
+
+- A revoked token moves to the table. An evicted one is unknown there, so its revocation adds a token that has only the ID.
+- A deleted rule leaves the cache's sequence number, so that creating the rule again revives nothing.
+- A restore replaces the salt of the HMAC, since the lost history may have revoked any token. The salt also keeps the key-encryption key from being a credential by itself.
+
+**A trap.** A login is decided while earlier requests to sign are still being looked up, and a binding copies its token's claims when it is applied. Removing a token at its eviction would
+have written audit records without claims. So eviction only ends authorization, and the leader removes the token once those rounds have finished.
+
+**No outcomes.** A cached login records none. A late copy finds its token, its revocation or no rule; otherwise it gives the same holder the same token again, within two minutes of the call.
+
+**Revoked logins are now removed** an hour after their expiry, like the others. A team can revoke its own tokens, and could otherwise grow the state without a bound.
+Whoever then logs in with the leaked secret creates that token again, as was always so for an expired one.
+
+People and admins get no tickets: `admin-token revoke --all` must find every token.
