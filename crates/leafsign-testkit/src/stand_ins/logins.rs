@@ -22,7 +22,8 @@ pub struct Logins {
     jobs: Jobs<TokenHash>,
     /// By sequence number, so the oldest is first.
     pending: BTreeMap<u64, PendingLogin>,
-    /// The teams that have reached the ledger's limit of logins. They keep their last job.
+    /// The teams that have filled their share of the ledger's table of logins. They keep their last job,
+    /// since a stand-in presents no ticket for an evicted one.
     limited_teams: HashSet<u32>,
     login_count: u64,
     missed_login_count: u64,
@@ -65,7 +66,10 @@ impl Logins {
                 self.jobs.add_job(team, job);
                 self.login_count += 1;
             }
-            Outcome::Admin { result: Err(Refusal::Forbidden(_)), .. } => {
+            Outcome::Admin {
+                result: Ok(AdminReply::CachedLogin { .. }) | Err(Refusal::Forbidden(_)),
+                ..
+            } => {
                 self.limited_teams.insert(team);
                 self.missed_login_count += 1;
             }
