@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::{ControlFlow, Range};
 
-use leafsign_protocol::admin::AdminReply;
+use leafsign_protocol::admin::{AdminReply, TokenRole};
 use leafsign_protocol::audit::{
     AuditGap, AuditHistory, AuditPage, AuditQuery, AuditRecord, CredentialId,
 };
@@ -12,7 +12,7 @@ use leafsign_protocol::limits::{DEFAULT_AUDIT_PAGE_ITEM_COUNT, MAX_AUDIT_PAGE_IT
 use leafsign_protocol::{Refusal, TeamId, TokenHash, decode};
 
 use super::snapshot::Snapshot;
-use crate::state::{ADMIN_TEAM_ID, BlobKind, Context};
+use crate::state::{ADMIN_TEAM_ID, BlobKind, Context, Token};
 use crate::storage::{
     ArchiveReader, BindingRecord, EVENT_BLOB_KIND, Record, SearchFilter, StorageError,
     has_placeholder,
@@ -33,6 +33,7 @@ type Matches = (Vec<AuditRecord>, Option<u64>, Option<AuditGap>);
 
 impl Snapshot {
     /// Returns one page. An admin's token sees all records, and any other its team's bindings.
+    /// An approver who names a key that its team approves sees all bindings of that key.
     pub(super) fn search_audit(
         &self,
         archive: &ArchiveReader,
@@ -158,7 +159,7 @@ impl Snapshot {
         query: &AuditQuery,
     ) -> Result<(TeamId, Option<SearchFilter>), Refusal> {
         let state = &self.state;
-        let caller_id = state.authenticate(token_hash)?.team_id;
+        let Token { team_id: caller_id, role, .. } = *state.authenticate(token_hash)?;
         let digest = query.digest.as_deref().map(hex::FromHex::from_hex).transpose();
         let message_digest = digest.map_err(|_| {
             Refusal::InvalidRequest(
@@ -170,10 +171,12 @@ impl Snapshot {
             let cause = format!("cursor {cursor} is past the end of the audit log");
             return Err(Refusal::InvalidRequest(cause));
         }
-        let own_team_id = Some(caller_id).filter(|team_id| *team_id != ADMIN_TEAM_ID);
         let team_id =
             query.team.as_deref().map(|name| state.teams.find_with_deleted(name)).transpose();
         let key_index = query.key.as_deref().map(|name| state.find_key(name)).transpose();
+        let is_approved_key = role == TokenRole::Approver
+            && state.list_keys_approved_by(caller_id).any(|index| key_index == Ok(Some(index)));
+        let own_team_id = (caller_id != ADMIN_TEAM_ID && !is_approved_key).then_some(caller_id);
         let filter = match (team_id, key_index) {
             (Ok(team_id), Ok(key_index))
                 if own_team_id.zip(team_id).is_none_or(|(own, named)| own == named) =>

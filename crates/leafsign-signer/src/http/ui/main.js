@@ -45,6 +45,7 @@ async function logIn() {
     createElement("bdi", owner ?? `token ${id}`),
     createElement("span.muted", ` ${role} in ${team}`),
   );
+  getElement("audit-scope").hidden = team === "admin";
   isLoggedIn = true;
   getElement("login").reset();
   getElement("login").hidden = true;

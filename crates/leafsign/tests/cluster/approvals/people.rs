@@ -89,3 +89,24 @@ fn a_team_reads_its_status_and_rotates_and_revokes_its_tokens() {
         cluster.assert_failure(&format!("{leafsign} key list"), 1, "HTTP 401");
     }
 }
+
+#[test]
+fn an_approver_finds_the_signatures_of_only_the_keys_that_its_team_approves() {
+    let cluster = ReleaseCluster::start();
+    let member_token = cluster.run_shell(
+        "leafsign key create other --params h5w1 >&2; leafsign sign --key other a >&2
+        leafsign sign --key key b >&2; leafsign token create security",
+    );
+    cluster.require_approvals();
+    let approver = cluster.format_person_command("alice", "security");
+    let member = format!("LEAFSIGN_TOKEN={} leafsign", member_token.trim());
+    for (command, filter, expected_count) in [
+        (&approver, "--key key", 1),
+        (&approver, "--key other", 0),
+        (&approver, "", 0),
+        (&member, "--key key", 0),
+    ] {
+        let output = cluster.run_shell(&format!("{command} audit search {filter}"));
+        assert_eq!(output.lines().count(), expected_count, "{filter}: {output}");
+    }
+}
