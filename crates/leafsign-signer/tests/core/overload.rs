@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
 use leafsign_protocol::TeamId;
 use leafsign_protocol::signer::{BoundLeaf, Outcome, SignResult};
@@ -326,4 +327,16 @@ fn callers_that_leave_the_queue_of_the_cores_show_an_overload() {
         signer.advance_ms(100);
     }
     assert!(signer.core.is_overloaded());
+}
+
+#[test]
+fn batch_behind_a_long_queue_is_refused_only_after_a_second_of_overload() {
+    let mut signer = Harness::start_with_capacity(32_768);
+    signer.request(1, 0..10_000);
+    let (now, token_hash) = (signer.time.monotonic, create_request(1, 0).token_hash);
+    for (backlog_ms, expected) in [(900, true), (1000, false)] {
+        let now = now + Duration::from_secs(1);
+        signer.core.record_socket_backlog(now, Duration::from_millis(backlog_ms));
+        assert_eq!(signer.core.admit_batch(now, 1, &token_hash, 100), expected, "{backlog_ms} ms");
+    }
 }
