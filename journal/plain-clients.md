@@ -31,6 +31,7 @@ Each other team counts with eight times its backlog, up to the batch's own. The 
 
 **The bottleneck.** At five times the capacity on Intel, hashing is 54% to 56% of the signer's time, against 73% to 76% when it is only saturated. That is a goodput of 74%; 90% needs 67%.
 The difference is 100,000 refusals and about 350 logins a second, and no function has more than 2% of it. By the generator's rule, jobs log in whether or not their requests are refused.
+At three times, with default windows, it was 69% to 72% against 78% to 80%, in the seconds in which the signer had both cores.
 Refusals run only on the network thread. Once they fill it, the other core signs alone, which is 50%. The last run on Zen 3 gave 53%, presumably for that reason.
 
 ## HTTP/1.1

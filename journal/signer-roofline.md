@@ -76,3 +76,30 @@ Flat profiles on that machine, without link-time optimization:
 - **Three times the rate is beyond the roofline** on Intel and Zen 3. Against a signer that builds a leaf per signature, one without any overhead gains 2.3 times. Only chain checkpoints could hash less, and [they cost 137 MiB of secrets per tree](work-per-signature.md).
 - **A new connection** keeps 74% of its time in hashing, TLS and the operating system. The signer already sends no session ticket, and its first flight is one write of 1,894 bytes, of which ML-KEM takes 1,088.
 - **At 200/s** a lone signature hashes for about 230 µs, against 183 in a batch. Half of 0.4.0's time would leave about 150 µs for two wake-ups with cold caches.
+
+## Against 0.4.0 on Intel
+
+780e8d3 and 6723d3ec took turns on that machine, at load averages of 100 to 250. The signer often lost one of its cores, so rates are left out.
+
+```sh
+signer-run OLD NEW --params h15w8/h15w8 --keys 1 --seconds 6 --prebuilt-leaves 130000 --cases kept:200,new-connections,batch,saturated
+signer-run OLD NEW --params h15w8/h15w8 --keys 1 --seconds 10 --prebuilt-leaves 0 --cases kept:200
+signer-run OLD NEW --params h15w8/h15w8 --keys 1 --seconds 20 --cases step:2000,saturated
+```
+
+| µs per signature | 0.4.0, without building | its leaf | now, without building | its leaf |
+|---|---|---|---|---|
+| Saturated | 258, 272, 266 | 175, 182, 165 | 264, 252, 231 | 166, 211, 169 |
+| Batches of 100 | 222, 253, 229 | 168, 194, 181 | 191, 221, 204 | 182, 181, 189 |
+| One request per connection | 493, 559, 526 | 182, 195, 167 | 489, 534, 517 | 165, 192, 175 |
+| 200/s, second command | 523, 588, 539 | 184, 206, 183 | 589, 551, 589 | 206, 187, 185 |
+
+The first command's 200/s is left out, since the idle signer was building eight leaves per signature. One of 0.4.0's batch runs failed 86 requests; no other run failed any.
+
+| third command | 0.4.0 | now |
+|---|---|---|
+| Saturated, with building: µs | 403, 419, 419 | 372, 419, 411 |
+| Leaves built per signature meanwhile | 0.87, 0.72, 0.86 | 0.89, 0.83, 0.87 |
+| A step to 2,000/s: p99 in ms | 14, 48, 19 | 22, 34, 16 |
+
+Building, signing and verifying take about 350 µs of those 400, so 1.7 times while building is also beyond the roofline.
