@@ -33,6 +33,7 @@ Each other team counts with eight times its backlog, up to the batch's own. The 
 The difference is 100,000 refusals and about 350 logins a second, and no function has more than 2% of it. By the generator's rule, jobs log in whether or not their requests are refused.
 At three times, with default windows, it was 69% to 72% against 78% to 80%, in the seconds in which the signer had both cores.
 Refusals run only on the network thread. Once they fill it, the other core signs alone, which is 50%. The last run on Zen 3 gave 53%, presumably for that reason.
+That is below the 61% to 73% of [the earlier runs](shedding.md#against-040), with which it did not alternate. On Intel, hashing had 55% to 56% before these changes and 52% to 57% after them, so they show no gain there in the steady state.
 
 ## HTTP/1.1
 
