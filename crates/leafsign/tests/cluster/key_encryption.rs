@@ -100,7 +100,7 @@ fn rotates_a_key_from_vault_while_signing_and_outlasts_an_outage_of_vault() {
         recorded.run_shell(&format!("{}{script}", vault.exports))
     };
     assert_eq!(recorded.run_shell("find . -name key-encryption.key"), "");
-    recorded.run_shell("leafsign key create load --params h10w1 --max-rate 10000");
+    recorded.run_shell("leafsign key create load --params h15w1 --max-rate 10000");
     recorded.assert_failure(ROTATE, "the secret has only its first key");
 
     let get_secret = "vault kv get -field=keys secret/leafsign";
