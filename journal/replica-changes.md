@@ -65,3 +65,8 @@ Seeds 500 to 999 then made 1,244 additions and 1,171 removals, and reused no lea
 | 597 | The harness adds a machine whose build is too old for the cluster version, and never upgrades it. |
 | 814 | Two voters and a new replica. While a partition cuts off one voter, the other reports a seal instead of an outage. |
 | 899 | As 343, during a removal from five voters to four. |
+
+All three are fixed. The operator upgrades such a machine. Replicas that are a majority only with one that is being added or removed report an outage.
+The check of a seal's cause also counts the voters that are only logged. Half of the heads in one emptied store still stop the ledger, since two of four are no quorum, but the advice is now a restore on the intact records.
+
+The checks of durability and of the heads had counted only the new set of a joint change. They now require the old set too, until the entry that ends the change is logged: a leader counts by the end of its log.

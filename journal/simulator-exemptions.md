@@ -36,7 +36,8 @@ The number of a generation is always true: the operator repeats it only on the s
 | Empties every store | The ledger commits although most records are lost, and the refill's refusal advises a generation. | `abandoned_stores` |
 | Empties the stores of a second cluster | Its generation is refused. | |
 | Restarts all replicas with other `reservation_stores` | Before a restore, they do not name the set with the current record. | |
-| Declares the stores lost, and empties those with an earlier or a foreign record | No set has a current record in a majority, as between a move's retirement and its fill, and a store was damaged or a generation was asked for. | |
+| Upgrades an added replica | The cluster version has risen above its build before its addition. | |
+| Declares the stores lost | No membership has a quorum of records, and a store was damaged or a generation was asked for. | |
 | Upgrades the remaining replicas | A command is refused while one of them runs the previous release. | |
 | Refills a store | The leader reports it as empty. | `refills` |
 | Repeats a move | It is unfinished. | |

@@ -1,48 +1,53 @@
 # Changing the stores by joint majorities
 
-**Status: modelled, not built.** The ledger still uses the move and the refill of [S9](../docs/safety.md#s9-only-an-operator-fills-a-store-and-a-move-closes-the-old-ones-first).
+**Problem.** In release 0.4.0, a refill and a move were two protocols for one problem. A move retired the old records before it filled the new ones, so for a while neither set was complete, and no ceiling could rise.
+A restore in that interval needed placeholders, set numbers and an inheritance of ceilings, and the simulator still found a state there from which no restore worked.
+If the destination failed just then, only a generation helped. A store's ID was only a hash of its URL, so an emptied store returned as the same member.
 
-**Problem.** A refill and a move are two protocols for one problem. A move retires the old records before it fills the new ones, so for a while neither set is complete.
-A restore in that interval needs placeholders, set numbers and `recovery/inheritance.rs`, and the simulator still found a state there from which no restore worked.
-A store's ID is only a hash of its URL, so an emptied store returns as the same member.
+[Safety](../docs/safety.md#changing-the-stores) has the rules that replace both: S9 and S11 to S13.
 
-## The protocol
+## Decisions
 
-1. **Identity.** An operator's command *enrols* a store by writing a random nonce to it. Its ID hashes its URL's identity and that nonce. An emptied or a copied store is no member.
-2. **Membership.** Each record holds one set of IDs, or two during a change, with a revision: the epoch and a counter from a committed entry. A write is accepted once a majority of each set holds it. An acknowledgement counts for one revision only.
-3. **Change.** Log and write the old and the new set together. Once that is accepted, log and write the new set alone. Each step needs the previous membership accepted in this epoch. Ceilings rise throughout.
-4. **Restore.** Claim records, adopt the highest revision among them, and go on until the claims are a quorum of that membership. Skip to the highest ceilings.
+| question | decision | rejected |
+|---|---|---|
+| What is a store's ID? | The pair of its URL's hash and its nonce. Heads and redirects keep the hash alone, since a head has its own Raft ID. | One hash of both: a restore must still find the store by its URL. |
+| What does an enrolled record hold? | The present membership, in which it is no member. A restore that is configured too early is sent to the stores in use. | An empty record looks like a lost store, and the advice for that is a generation. |
+| Two leaders enrol one store | The second keeps a nonce that was written at the present revision. | A new nonce each time lets a deposed leader remove the members that its successor has just logged. |
+| A restore finds a joint membership | It ends in the configured set, whichever that is. A joint quorum is symmetric, so that needs no rule of its own. | Always forward needs the new configuration, which nobody has copied yet in the middle of a move. |
+| The destination fails during the joint step | Another command replaces it, if this epoch has started the change. Every membership since then includes the old set. | "Nothing can be forced" first seemed to forbid that. It does for an adopted change, as a mutant shows. |
+| When do heads move? | After the final membership is accepted, so that a restore in the joint step finds them in the old stores. | After the joint one saves one write. |
+| Do the old stores get the final membership? | No. They hold the joint one, and a restore follows that to the new stores. | It would only improve one message, and cannot be guaranteed. |
+| When is a refill answered? | Once every store holds the final membership. | When it is logged, as a move is: the next loss of a store would leave the old set without a majority. |
 
-A refill enrols the emptied store again, and changes to the set with its new ID. Heads move as today (H8), after the joint membership is accepted.
+## Release 0.4.0
+
+Its records map to a membership with the nonce 0 and the lowest epoch. A change needs an accepted write in format 3 first, because a record of format 2 with a lower number counts as empty.
+
+Its unfinished moves could map to joint memberships too: a retired record names both sets. That was rejected. Release 0.3.0 wrote no placeholders, a retired minority must not count, and format 2 lacks the old set's URLs.
+So `migration/` keeps two parts. `unfinished_move.rs` finishes the retirement and the fill at cluster version 4, and `interrupted_fill.rs` lets a restore inherit the ceilings between them.
+Neither creates a record, so a destination that was emptied in that interval needs release 0.4.0. `previous_moves.rs` tests both with its real binary.
 
 ## The model
 
 `model/store_changes.rs` has four stores, and takes one compare-and-swap per step. The old history keeps running after a restore.
-One raise of one ceiling is enough to show a reuse, so the ceiling is a flag. That keeps the searches small.
+One raise of one ceiling is enough to show a reuse, so the ceiling is a flag. That keeps the searches small. A restore may adopt a membership from any record, claimed or not, and may reverse a joint one.
 
 | change | faults | states | result |
 |---|---|---|---|
-| Three stores to one other | one restore | 29,449 | safe |
-| The same | two restores | 1,121,732 | safe |
-| Three to four | one restore | 83,915 | safe |
-| Three to one, and then to two | one restore | 64,915 | safe |
-| A refill | one store emptied or overwritten by a copy; one restore | 147,330 | safe |
-| One of three replaced | the same | 1,648,181 | safe |
+| Three stores to one other | one restore | 58,994 | safe |
+| Three to four | one restore | 145,791 | safe |
+| Three to one, and back to three, also during the joint step | one restore | 198,220 | safe |
+| One to three, and back | two restores, the first while one store holds the final membership | 539,316 | safe |
+| A refill | one store emptied or overwritten by a copy; one restore | 191,391 | safe |
 
-Nine mutants each reuse a leaf: no joint step, a step before the acceptance, acknowledgements that outlast their revision, a write to a claimed record, an ID without its nonce or without its URL,
-and a restore that claims only the old set, keeps the first membership that it reads, or takes the adopted one as accepted. The last needs two restores.
+Ten mutants each reuse a leaf: no joint step, a step before the acceptance, acknowledgements that outlast their revision, a write to a claimed record, an ID without its nonce or without its URL,
+and a restore that claims only the old set, claims a record of a later membership, takes the adopted one as accepted, or replaces its destination. The last two need two restores.
 
-**Not modelled:** a store's rollback, delayed writes, the set of replicas in the record, and the heads' transfer beside a change. `model/records` and `model/head_transfer.rs` cover the present protocol's versions of some of these.
+**Not modelled:** a store's rollback, delayed writes, the set of replicas in the record, and the heads' transfer beside a change. The simulator has all four.
 
-## What building it takes
+## In the simulator
 
-| part | change |
-|---|---|
-| `Record` | A nonce, and the membership with its revision, in format 3. A store that release 0.4.0 filled keeps its ID, with an empty nonce. `successor_urls`, `retired_urls` and `set_number` are then only decoded. |
-| `RecordSet`, `record_write.rs` | Count a majority of each set, for one revision. Every write keeps the later set of replicas, as it does now. |
-| `leader/store_commands.rs` | The steps `Retiring` and `Filling` become the joint and the final membership. A refill calls the same code. |
-| `recovery/claims.rs`, `report.rs` | Follow the highest revision to further stores. So the membership needs each store's URL, and a restore needs their credentials. `inheritance.rs` goes. |
-| Generations | A new generation enrols its stores. Its epoch outranks every earlier revision. |
-| The upgrade | Version 5 must wait until a move of release 0.4.0 has finished, or keep the code that finishes one. |
+A new fault starts a move, makes random stores refuse the record within 250 ms, and then restores the replicas' disks, reverts their memory, or starts another move.
+The checker requires each signed leaf to be reserved by a quorum of the latest accepted membership, and no record's revision to fall.
 
-The last row is the main risk. A backup or a record from the middle of an old move must still restore, so part of the old logic has to stay in `migration/`.
+It found that a member whose record of format 2 had missed the upgrade and a change was overwritten with a lower ceiling. No majority had accepted the higher one, so no leaf was at risk; the write now merges it.

@@ -78,11 +78,15 @@ pub enum Mutant {
     ComparesEndsOfForks,
     /// S7: the ledger waits for an operator although a process has survived.
     IgnoresSurvivors,
-    /// S9: a move does not retire the old stores.
-    SkipsRetirement,
+    /// S9: an emptied store gets its former identity again.
+    EnrolsWithoutNonce,
+    /// S12: a change goes to its destination without a joint membership.
+    SkipsJointMembership,
+    /// S13: a restore ignores the other set of a joint membership.
+    ClaimsOnlyConfiguredStores,
     /// The copy of an answered move or refill takes effect (S9).
     RepeatsStoreCommand,
-    /// A restore trusts a majority of records, although another one is of a later set (S9).
+    /// A restore trusts a majority of records, although another one is of a later set (S13).
     IgnoresLaterGeneration,
     /// A write counts on a response that names other bytes (H1, S1).
     AcceptsAnyWriteResponse,

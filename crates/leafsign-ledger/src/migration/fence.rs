@@ -159,7 +159,8 @@ impl<'a> Pass<'a> {
         if stored.owner > epoch {
             return Err(Unfinished::Failed(format!("the later epoch {} owns it", stored.owner)));
         }
-        if stored.store_ids.is_empty() {
+        // No earlier release reads a membership, and an unfinished change may need this record.
+        if stored.is_placeholder() || stored.membership.is_some() {
             return Ok(());
         }
         self.objects.write_record(self.now, address, create_placeholder(placement, &stored, epoch));

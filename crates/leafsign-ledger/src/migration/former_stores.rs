@@ -85,7 +85,7 @@ impl FormerStores {
             let store_id = compute_store_id(url);
             !known_ids.contains(&store_id) && !self.finished_ids.contains(&store_id)
         };
-        let is_fenced = stored.store_ids.is_empty();
+        let is_fenced = stored.is_placeholder();
         stored.list_urls().filter(is_unlogged).filter(|_| !is_fenced).cloned().collect()
     }
 
@@ -165,8 +165,9 @@ impl AttemptStep<'_> {
             _ => return Err(FenceStatus::Failed),
         };
         // A skip by time replaces every earlier history, whatever its set number.
-        let is_superseded = !stored.store_ids.is_empty() && Some(stored.owner) < lost_epoch;
-        if stored.set_number >= set_number && !is_superseded {
+        let is_superseded = !stored.is_placeholder() && Some(stored.owner) < lost_epoch;
+        // No earlier release reads a membership, and an unfinished change may need this record.
+        if stored.membership.is_some() || (stored.set_number >= set_number && !is_superseded) {
             return Ok(());
         }
         let mut record = placement.create_placeholder(&stored, owner);

@@ -10,8 +10,10 @@
 mod convert;
 pub mod fence;
 pub mod former_stores;
+pub mod interrupted_fill;
 #[cfg(test)]
 mod tests;
+pub mod unfinished_move;
 mod version_1;
 pub mod void;
 

@@ -105,9 +105,11 @@ impl Replica {
     fn is_key_recorded(&self, state: &LedgerState, name: &str) -> bool {
         let Ok(key_index) = state.find_key(name) else { return true };
         let id = CeilingId::from_public_key(&state.get_key(key_index).identity.public_key);
-        let records = self.stores.list_valid_records();
-        let record_count = records.filter(|(_, record)| record.find_ceiling(id).is_some()).count();
-        self.stores.get_records().is_majority(record_count)
+        self.stores.get_records().has_quorum(|store_id| {
+            let mut records = self.stores.list_valid_records();
+            records
+                .any(|(_, record)| record.store_id == store_id && record.find_ceiling(id).is_some())
+        })
     }
 
     /// The next step waits behind those of the other builds.

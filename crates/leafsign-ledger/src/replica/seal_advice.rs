@@ -6,8 +6,8 @@
 
 use std::fmt;
 
-use leafsign_protocol::Slot;
 use leafsign_protocol::operator::StoreState;
+use leafsign_protocol::{Slot, SlotSet};
 
 use super::Replica;
 use super::messages::{AnsweredMark, HeadAccess};
@@ -34,6 +34,8 @@ struct SealAdvice {
     clock_gap: Option<ClockGap>,
     /// With the URL of that voter's head.
     voter_fault: Option<(VoterFault, String)>,
+    /// The voters whose heads are lost, if a quorum of the stores still holds the record.
+    slots_without_head: SlotSet,
     unavailable_store_urls: Vec<String>,
     /// A sentence with a leading space, or empty.
     missing_replicas: String,
@@ -53,11 +55,15 @@ impl Replica {
         };
         let stores = self.stores.list_statuses(|_| StoreState::Current).into_iter();
         let unavailable = stores.filter(|store| store.state == StoreState::Unavailable);
+        let has_records = self.stores.has_valid_quorum(self.stores.get_records().get_membership());
+        let is_head_lost =
+            |slot: &Slot| has_records && self.find_voter_fault(*slot) == VoterFault::HeadLost;
         let advice = SealAdvice {
             cause,
             slot: self.config.slot,
             clock_gap: self.gate.get_clock_gap(),
             voter_fault,
+            slots_without_head: self.get_voter_slots().iter().filter(is_head_lost).collect(),
             unavailable_store_urls: unavailable.map(|store| store.url).collect(),
             missing_replicas: self.describe_missing_replicas(),
             conflicting_signers: self.list_conflicting_signers(),
@@ -97,6 +103,11 @@ impl Replica {
 }
 
 impl SealAdvice {
+    /// Returns whether the ceilings are intact, so that no generation is needed.
+    fn lacks_only_heads(&self) -> bool {
+        self.cause == SealCause::StoresEmpty && !self.slots_without_head.is_empty()
+    }
+
     /// Returns the cause, and every remedy but a new generation.
     fn describe_remedies(&self) -> String {
         match (self.cause, self.clock_gap, &self.voter_fault) {
@@ -114,6 +125,13 @@ impl SealAdvice {
                     fault.describe_remedy(absent_slot, url)
                 )
             }
+            _ if self.lacks_only_heads() => format!(
+                "the heads of {} are lost, so no quorum can vote. Most reservation stores still hold the record. First \
+                 check that each URL leads to the right server, and that each server runs on its own disk. If the heads \
+                 return, signing resumes by itself. Otherwise, if no store was rolled back, run {RESTORED} with \
+                 --stores-intact, which skips each key's reserve, and then `leafsign cluster refill-stores`.",
+                self.slots_without_head
+            ),
             (SealCause::RolledBack(loss), ..) if !self.missing_replicas.is_empty() => {
                 format!("the ledger was rolled back: {loss}.")
             }
@@ -145,7 +163,8 @@ impl fmt::Display for SealAdvice {
             }
             _ => {}
         }
-        match (self.cause.describe_generation(), &self.unavailable_store_urls[..]) {
+        let generation = self.cause.describe_generation().filter(|_| !self.lacks_only_heads());
+        match (generation, &self.unavailable_store_urls[..]) {
             (None, _) => Ok(()),
             (Some(remedy), []) => write!(formatter, " {remedy}"),
             (Some(_), urls) => write!(
@@ -193,6 +212,7 @@ mod tests {
             slot: Slot(0),
             clock_gap: None,
             voter_fault: None,
+            slots_without_head: SlotSet::default(),
             unavailable_store_urls: Vec::new(),
             missing_replicas: String::new(),
             conflicting_signers: Vec::new(),

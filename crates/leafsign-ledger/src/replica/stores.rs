@@ -14,7 +14,8 @@ use crate::consensus::Members;
 use crate::reservations::{
     Content, Head, HeadEvent, HeadMover, HeadProxy, HeadSearch, HeadState, HeadUpdate, HeadWriter,
     MoveContext, Object, ObjectAddress, ObjectName, Objects, Record, RecordFormat, RecordSet,
-    RecordState, SealWrite, StoreLayout, StorePlacement, StoredHead, compute_store_id, resolve_url,
+    RecordState, SealWrite, StoreLayout, StoreMember, StoreMembership, StorePlacement, StoredHead,
+    compute_store_id, has_majority, resolve_url,
 };
 use crate::timing::{HEAD_READ_INTERVAL, IDLE_ENTRY_INTERVAL, STATUS_INTERVAL};
 
@@ -56,7 +57,7 @@ impl Stores {
             log_epoch: Epoch::default(),
             placement: None,
             has_other_configuration: false,
-            records: RecordSet::new(&configured.record_urls),
+            records: RecordSet::from_urls(&configured.record_urls),
             replaced_records: None,
             requested_sequence: 0,
             head_store_id: compute_store_id(&address.url),
@@ -99,7 +100,7 @@ impl Stores {
         if std::mem::replace(&mut self.log_epoch, epoch) != epoch {
             self.seal_write = None;
             self.head.request_read(&self.objects);
-            self.request_record_reads();
+            self.select_records();
         }
     }
 
@@ -111,9 +112,12 @@ impl Stores {
         self.select_placement(placement.filter(|_| !is_replaced));
         self.replaced_records = placement.filter(|_| is_replaced).map(|placement| {
             self.replaced_records.take().unwrap_or_else(|| {
-                [&placement.layout, placement.get_final_layout()].map(|layout| {
-                    RecordSet::new(&layout.resolve_urls(&self.configured.record_urls).record_urls)
-                })
+                let urls = &self.configured.record_urls;
+                let destination = placement.get_final_layout().resolve_urls(urls);
+                [
+                    RecordSet::new(placement.get_membership(self.log_epoch), urls),
+                    RecordSet::from_urls(&destination.record_urls),
+                ]
             })
         });
     }
@@ -284,28 +288,32 @@ impl Stores {
 
     pub fn has_read_records(&self, sequence: u64) -> bool {
         let objects = self.records.list_objects(&self.objects);
-        self.records
-            .is_majority(objects.filter(|(_, object)| object.get_sequence() >= sequence).count())
+        let read = objects.filter(|(_, object)| object.get_sequence() >= sequence);
+        self.records.has_quorum(|store_id| read.clone().any(|(id, _)| id == store_id))
     }
 
-    /// Returns whether a majority of the stores answers, and holds this cluster's record.
-    pub fn has_valid_majority(&self) -> bool {
-        let records = self.list_valid_records();
-        self.records.is_majority(records.filter(|(object, _)| object.get_error().is_none()).count())
+    /// Returns whether a quorum of `membership` answers, and holds this cluster's record.
+    pub fn has_valid_quorum(&self, membership: &StoreMembership) -> bool {
+        membership.has_quorum(|member| {
+            self.list_valid_records().any(|(object, record)| {
+                (record.store_id, record.nonce) == (member.store_id, member.nonce)
+                    && object.get_error().is_none()
+            })
+        })
     }
 
-    /// Returns false if a majority of the stores fails or is empty. Empty stores alone do not count:
-    /// they are empty for every replica, and a refill or a move may be filling them.
+    /// Returns false if a majority of one set fails or is empty. Empty stores alone do not count: they
+    /// are empty for every replica.
     pub fn can_write_records(&self) -> bool {
-        let (mut failing_count, mut empty_count) = (0, 0);
-        for (store_id, object) in self.records.list_objects(&self.objects) {
-            match (object.get_error(), self.classify_record(store_id, object)) {
-                (Some(_), _) => failing_count += 1,
-                (None, RecordState::Empty) => empty_count += 1,
-                _ => {}
-            }
-        }
-        failing_count == 0 || !self.records.is_majority(failing_count + empty_count)
+        let objects = self.records.list_objects(&self.objects);
+        let unusable = objects.clone().filter(|(store_id, object)| {
+            object.get_error().is_some()
+                || matches!(self.classify_record(*store_id, object), RecordState::Empty)
+        });
+        let is_unusable =
+            |member: &StoreMember| unusable.clone().any(|(id, _)| id == member.store_id);
+        objects.clone().all(|(_, object)| object.get_error().is_none())
+            || !self.records.get_membership().list_sets().any(|set| has_majority(set, is_unusable))
     }
 
     pub fn list_valid_records(&self) -> impl Iterator<Item = (&Object, &Record)> {
@@ -317,7 +325,7 @@ impl Stores {
         })
     }
 
-    /// Returns the records that an epoch after the log's has claimed, and then retired.
+    /// Returns the records that an epoch after the log's has claimed, and then left.
     pub fn list_superseded_records(&self) -> impl Iterator<Item = &Record> {
         self.records.list_objects(&self.objects).filter_map(|(store_id, object)| {
             match self.classify_record(store_id, object) {
@@ -343,6 +351,7 @@ impl Stores {
                 }
                 (_, RecordState::Empty) => (StoreState::Empty, None),
                 (_, RecordState::Moved(_)) => (StoreState::Moved, None),
+                (_, RecordState::Valid(record)) if !record.is_member() => (StoreState::Stale, None),
                 (_, RecordState::Valid(record)) => (assess_record(record), None),
             };
             let written_at_ms = match (self.head.get_state(), object.get_content()) {
@@ -409,13 +418,13 @@ impl Stores {
                 None => describe_unusable(object.and_then(Object::get_content)),
             }),
         };
-        let pending_move =
-            self.placement.as_ref().and_then(|placement| placement.pending_move.as_ref());
+        let changing = self.placement.as_ref().filter(|placement| placement.is_changing());
         HeadStatus {
             url: self.head.get_address().url.to_string(),
             error,
             latency_us: object.and_then(get_latency_us),
-            destination_urls: pending_move.map(|pending| pending.destination.record_urls.clone()),
+            destination_urls: changing
+                .map(|placement| placement.get_final_layout().record_urls.clone()),
             has_other_configuration: self.has_other_configuration,
         }
     }
@@ -470,7 +479,7 @@ impl Stores {
 
     fn find_recorded_url(&self, slot: Slot) -> Option<&String> {
         let records = self.list_observed_records();
-        let latest = records.max_by_key(|it| (it.owner, it.set_number, it.get_replicas_rank()));
+        let latest = records.max_by_key(|it| (it.owner, it.get_revision(), it.get_replicas_rank()));
         latest?.head_urls.get(usize::from(slot.0)).filter(|url| !url.is_empty())
     }
 
@@ -492,14 +501,22 @@ impl Stores {
         let layout = placement.map_or(&self.configured, |placement| &placement.layout);
         let layout = layout.resolve_urls(&self.configured.record_urls);
         self.has_other_configuration = !layout.is_equivalent(&self.configured);
-        self.records = RecordSet::new(&layout.record_urls);
-        self.request_record_reads();
+        self.select_records();
         self.mover.set_start(layout.get_head_address(self.slot));
         let destination =
             placement.and_then(|placement| placement.find_head_layout()).map(|layout| {
                 layout.resolve_urls(&self.configured.record_urls).get_head_address(self.slot)
             });
         self.mover.set_destination(destination, &self.objects);
+    }
+
+    fn select_records(&mut self) {
+        let urls = &self.configured.record_urls;
+        self.records = match &self.placement {
+            Some(placement) => RecordSet::new(placement.get_membership(self.log_epoch), urls),
+            None => RecordSet::from_urls(urls),
+        };
+        self.request_record_reads();
     }
 
     /// Returns whether that has replaced the head's writer.
@@ -513,12 +530,7 @@ impl Stores {
     }
 
     fn classify_record<'a>(&self, store_id: u64, object: &'a Object) -> RecordState<'a> {
-        self.records.classify_record(
-            store_id,
-            object.get_content(),
-            self.origin,
-            self.get_set_number(),
-        )
+        self.records.classify_record(store_id, object.get_content(), self.origin)
     }
 
     fn is_head_redirected(&self) -> bool {

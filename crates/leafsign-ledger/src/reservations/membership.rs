@@ -1,5 +1,7 @@
 //! Which stores must hold a write of the record, and the identity of each (S9, S11).
 
+use std::collections::BTreeSet;
+
 use leafsign_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
@@ -95,6 +97,10 @@ pub fn has_majority(set: &[StoreMember], is_counted: impl Fn(&StoreMember) -> bo
 
 pub fn list_member_urls(set: &[StoreMember]) -> Vec<String> {
     set.iter().map(|member| member.url.clone()).collect()
+}
+
+pub(super) fn list_store_ids(set: &[StoreMember]) -> BTreeSet<u64> {
+    set.iter().map(|member| member.store_id).collect()
 }
 
 fn has_same_stores(first: &[StoreMember], second: &[StoreMember]) -> bool {

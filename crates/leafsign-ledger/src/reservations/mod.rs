@@ -11,9 +11,11 @@
 //! | [`HeadSearch`], [`HeadMover`] | finds a head through its [`HeadRedirect`]s; transfers it to another store |
 //! | [`RecordSet`], [`RecordWrite`] | classifies the stores' records; brings them up to one value |
 //! | [`SealWrite`] | adds the proof of a rollback to the records |
-//! | [`StorePlacement`] | which stores a ledger uses, and its move to others |
+//! | [`StoreMembership`], [`Enrolment`] | which stores a write needs; gives a store its identity |
+//! | [`StorePlacement`], [`StoreChange`] | which stores a ledger uses; its steps to others |
 
 mod ceiling_id;
+mod enrolment;
 mod envelope;
 mod head;
 mod head_mover;
@@ -32,6 +34,7 @@ mod recorded_controls;
 mod replica_layout;
 mod seal;
 mod seal_write;
+mod store_change;
 mod store_id;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -39,6 +42,7 @@ pub(crate) mod tests;
 pub use leafsign_store::ObjectName;
 
 pub use self::ceiling_id::{CeilingId, SeedId};
+pub use self::enrolment::{Enrolment, EnrolmentError};
 pub use self::head::Head;
 pub use self::head_mover::{HeadMover, MoveContext};
 pub use self::head_proxy::HeadProxy;
@@ -61,7 +65,7 @@ pub use self::record::{
     Record, RecordFormat, RecordedKey, RecordedMark, RecordedSectors, RecordedTerm,
 };
 pub use self::record_set::{RecordSet, RecordState};
-pub use self::record_write::{CreationRule, RecordWrite};
+pub use self::record_write::RecordWrite;
 pub use self::recorded_controls::{RecordedControls, Revision};
 pub use self::seal::Seal;
 pub use self::seal_write::SealWrite;

@@ -19,6 +19,7 @@ use super::envelope::{
     FormatError, TAG_BYTES, append_tag, split_version, start_object, verify_tag,
 };
 use super::lineage::Format2Fields;
+use super::membership::{MembershipRevision, StoreMembership, list_member_urls, list_store_ids};
 use super::recorded_controls::RecordedControls;
 
 const HEADER_BYTES: usize = 640;
@@ -35,7 +36,7 @@ pub struct Record {
     pub origin: Epoch,
     /// The store that this copy was written to, so that a copied bucket counts as empty.
     pub store_id: u64,
-    /// The stores of which a majority must accept a write. Empty in a placeholder.
+    /// The stores of its set; in a joint membership, the destination. Empty in a placeholder.
     pub store_ids: BTreeSet<u64>,
     /// No earlier epoch writes the record. Its generation is that of the ceilings.
     pub owner: Epoch,
@@ -52,16 +53,18 @@ pub struct Record {
     /// Sorted by ID.
     #[serde(skip)]
     pub keys: Vec<RecordedKey>,
-    /// Rises with each move and each generation. A record with a lower number counts as empty.
+    /// See [`MembershipRevision::set_number`]. Without a membership, a record with a lower number counts as empty.
     #[serde(skip)]
     pub set_number: u64,
-    /// The stores that replace this set, if it is retired.
+    /// The stores that replace this set, if an earlier release or a fence has retired it. Only format 2 has it.
     #[serde(skip)]
     pub successor_urls: Option<Vec<String>>,
-    /// The stores of this set, if it is retired. A store that is in both sets gets no placeholder, so
-    /// this leads a restore to the other retired records. Only format 3 has it.
+    /// See [`StoreMember::nonce`](super::StoreMember::nonce). No write changes it but an enrolment.
     #[serde(skip)]
-    pub retired_urls: Vec<String>,
+    pub nonce: u64,
+    /// Exactly format 3 has it. Set it with [`Self::with_membership`].
+    #[serde(skip)]
+    pub membership: Option<Arc<StoreMembership>>,
     /// If `owner` is a cold start that loses no entry and has not led yet: the epoch that it continues.
     #[serde(skip)]
     pub resumed_epoch: Option<Epoch>,
@@ -171,6 +174,43 @@ impl Record {
 
     pub fn find_ceiling(&self, id: CeilingId) -> Option<u64> {
         self.find_key(id).map(|key| key.ceiling)
+    }
+
+    /// Returns this record with `membership`, as far as its format holds that.
+    pub fn with_membership(self, membership: &StoreMembership) -> Self {
+        let is_format_3 = self.format == RecordFormat::V3;
+        Self {
+            store_ids: list_store_ids(&membership.stores),
+            set_number: membership.revision.set_number,
+            successor_urls: self.successor_urls.filter(|_| !is_format_3),
+            membership: is_format_3.then(|| membership.clone().into()),
+            ..self
+        }
+    }
+
+    pub fn get_revision(&self) -> MembershipRevision {
+        let first =
+            MembershipRevision { set_number: self.set_number, ..MembershipRevision::default() };
+        self.membership.as_ref().map_or(first, |membership| membership.revision)
+    }
+
+    /// The set number of an earlier release counts in every epoch.
+    pub fn is_later_than(&self, revision: MembershipRevision) -> bool {
+        match &self.membership {
+            Some(membership) => membership.revision > revision,
+            None => self.set_number > revision.set_number,
+        }
+    }
+
+    /// Returns false if its store is only enrolled, and so has no ceilings yet.
+    pub fn is_member(&self) -> bool {
+        self.membership.as_ref().is_none_or(|it| it.contains(self.store_id, self.nonce))
+    }
+
+    /// Returns the stores in use that it knows, if they may be others than those of its own set.
+    pub fn find_successor_urls(&self) -> Option<Vec<String>> {
+        let member_urls = self.membership.as_ref().map(|it| list_member_urls(&it.stores));
+        member_urls.or(self.successor_urls.clone())
     }
 
     /// Returns the latest epoch that a history must have reached to rely on this record.
@@ -285,14 +325,18 @@ impl Record {
             RecordFormat::V1 => old_formats::encode_format_1(self),
             RecordFormat::V2(fields) => old_formats::encode_format_2(self, fields),
             RecordFormat::V3 => {
-                let Self { keys, set_number, successor_urls, resumed_epoch, head_urls, .. } = self;
+                let membership = self.membership.as_ref().expect("format 3 has a membership");
+                let Self {
+                    keys, nonce, resumed_epoch, head_urls, lost_mark, replicas_epoch, ..
+                } = self;
                 encode(&(
                     keys,
-                    set_number,
-                    successor_urls,
+                    nonce,
+                    membership,
                     resumed_epoch,
                     head_urls,
-                    (self.lost_mark, &self.retired_urls, self.replicas_epoch),
+                    lost_mark,
+                    replicas_epoch,
                 ))
             }
         });
@@ -308,25 +352,18 @@ impl Record {
             (1, fields) => Ok(old_formats::decode_format_1(decode(fields)?, body)?),
             (2, fields) => Ok(old_formats::decode_format_2(decode(fields)?, body)?),
             (3, fields) => {
-                let (
+                let (keys, nonce, membership, resumed_epoch, head_urls, lost_mark, replicas_epoch) =
+                    decode(body)?;
+                let record = Self {
                     keys,
-                    set_number,
-                    successor_urls,
-                    resumed_epoch,
-                    head_urls,
-                    (lost_mark, retired_urls, replicas_epoch),
-                ) = decode(body)?;
-                Ok(Self {
-                    keys,
-                    set_number,
-                    successor_urls,
+                    nonce,
                     resumed_epoch,
                     head_urls,
                     lost_mark,
-                    retired_urls,
                     replicas_epoch,
                     ..decode(fields)?
-                })
+                };
+                Ok(record.with_membership(&membership))
             }
             (version, _) => Err(FormatError::UnsupportedVersion(version)),
         }

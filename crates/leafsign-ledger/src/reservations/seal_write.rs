@@ -8,7 +8,7 @@ use super::objects::{Content, Objects};
 use super::record::Record;
 use super::record_set::RecordSet;
 
-/// Adds a lost mark to the records. Nothing else changes, so it is valid in every step of a move.
+/// Adds a lost mark to the records. Nothing else changes, so it is valid in every step of a change.
 #[derive(Clone, Debug)]
 pub struct SealWrite {
     pub lost_mark: Mark,
@@ -18,9 +18,9 @@ pub struct SealWrite {
 }
 
 impl SealWrite {
-    /// Starts the writes that the latest observations allow, and returns whether a majority holds the mark.
+    /// Starts the writes that the latest observations allow, and returns whether a quorum holds the mark.
     pub fn advance_write(&self, now: Duration, set: &RecordSet, objects: &mut Objects) -> bool {
-        let mut holding_count = 0;
+        let mut holders = Vec::new();
         for (store_id, address) in set.list_stores() {
             let object = objects.refresh_object(now, address, 0, Duration::MAX);
             let Some(Content::Record(stored)) = object.get_content() else { continue };
@@ -35,9 +35,9 @@ impl SealWrite {
                     objects.write_record(now, address, record);
                 }
             } else if record.find_lost_mark(None).is_some() {
-                holding_count += 1;
+                holders.push((store_id, record.nonce));
             }
         }
-        set.is_majority(holding_count)
+        set.get_membership().has_quorum(|it| holders.contains(&(it.store_id, it.nonce)))
     }
 }

@@ -11,9 +11,9 @@
 //! - [`regions`]: An even count of voters survives the rollback of a region, or of one memory.
 //! - [`head_writes`]: Delayed, duplicated and pipelined writes never move a head back.
 //! - [`head_transfer`]: A head that moves between stores is in at most one, and never goes back.
-//! - [`records`]: Restores, refills and interrupted moves of the stores keep histories on different
-//!   leaves.
-//! - [`store_changes`]: The same for a planned protocol, which changes the stores by joint majorities.
+//! - [`records`]: Restores keep histories on different leaves, also in the middle of a refill or a move
+//!   of release 0.4.0.
+//! - [`store_changes`]: The same while the stores change by joint majorities.
 //! - [`generations`]: A recovery without the stores reuses no leaf, whatever the old cluster does.
 //! - [`migration`]: No old release answers an entry that the migrated log lacks.
 //! - [`liveness`]: After a crash of every process, an intact majority resumes without a restore.

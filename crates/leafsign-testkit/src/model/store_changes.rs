@@ -1,5 +1,5 @@
-//! A design that the ledger does not implement yet: the stores change only by joint majorities, and each
-//! has an identity. See journal/store-changes.md.
+//! The stores change only by joint majorities, and each has an identity (S9, S11 to S13). See
+//! journal/store-changes.md.
 //!
 //! One history raises one ceiling, at any time. Every history keeps running after the next one's
 //! restore, so nothing depends on the heads. Each step is one compare-and-swap.
@@ -12,8 +12,8 @@ const STORE_COUNT: usize = 4;
 
 pub type StoreChangesModel = Model<State>;
 
-/// A bit set. The first enrolment of store N has bit N, and its second has bit N + [`STORE_COUNT`].
-type StoreIds = u8;
+/// A bit set. The first enrolment of store N has bit N, its second has bit N + [`STORE_COUNT`], and so on.
+type StoreIds = u16;
 
 /// Bounds for one trace. Each set of stores is a bit set of their indexes.
 #[derive(Clone, Copy, Debug)]
@@ -34,11 +34,13 @@ pub enum Mutant {
     ChangesBeforeAcceptance,
     /// A restore takes the membership that it has adopted as accepted.
     TrustsAdoptedMembership,
+    /// A history replaces the destination of a change that its restore has adopted.
+    ReplacesAdoptedDestination,
     /// The acknowledgements of one membership count for the next.
     KeepsAcknowledgements,
     /// A restore needs only a majority of the old stores of a joint membership.
     ClaimsOnlyOldStores,
-    /// A restore keeps the first membership that it reads.
+    /// A restore claims a record that has a later membership than the one that it has read.
     KeepsFirstMembership,
     /// A history writes a record that a later one has claimed.
     IgnoresOwner,
@@ -58,6 +60,7 @@ pub enum Action {
         store: usize,
     },
     Enrol {
+        epoch: usize,
         store: usize,
     },
     StartChange {
@@ -71,10 +74,17 @@ pub enum Action {
         store: usize,
         source: Option<usize>,
     },
+    /// The restore adopts the record's membership, even if the store is no member.
+    Read {
+        store: usize,
+    },
     Claim {
         store: usize,
     },
-    FinishRestore,
+    /// With `is_reversed`, the old stores of a joint membership become its destination.
+    FinishRestore {
+        is_reversed: bool,
+    },
 }
 
 #[derive(Clone, Debug, Default, Eq, Hash, PartialEq)]
@@ -93,7 +103,7 @@ pub struct State {
 
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
 struct Membership {
-    /// The epoch and a counter. That of a store which is only enrolled is the lowest.
+    /// The epoch and a counter.
     revision: (usize, u8),
     /// They are equal except during a change.
     old_ids: StoreIds,
@@ -112,6 +122,8 @@ struct Record {
 struct History {
     membership: Membership,
     is_accepted: bool,
+    /// Whether the membership is joint, and its old stores were accepted alone in this epoch.
+    is_revocable: bool,
     has_ceiling: bool,
     acknowledged_ids: StoreIds,
 }
@@ -122,7 +134,7 @@ impl Protocol for State {
     type Mutant = Mutant;
 
     fn new(model: &StoreChangesModel) -> Self {
-        let ids = model.config.first_stores;
+        let ids = StoreIds::from(model.config.first_stores);
         let membership = Membership { revision: (0, 1), old_ids: ids, new_ids: ids };
         let create_record = |id_index: usize| {
             (ids >> id_index & 1 != 0).then_some(Record {
@@ -145,23 +157,35 @@ impl Protocol for State {
             actions.extend(self.raise.is_none().then_some(Action::RaiseCeiling { epoch }));
             let stores = (0..STORE_COUNT).filter(|store| self.can_write(model, epoch, *store));
             actions.extend(stores.map(|store| Action::Write { epoch, store }));
-            if history.is_accepted || model.has_mutant(Mutant::ChangesBeforeAcceptance) {
-                match history.membership.old_ids == history.membership.new_ids {
-                    true => actions.extend(
-                        self.find_destination(model).map(|_| Action::StartChange { epoch }),
-                    ),
-                    false => actions.push(Action::FinishChange { epoch }),
+            let is_joint = history.membership.old_ids != history.membership.new_ids;
+            let may_step = history.is_accepted || model.has_mutant(Mutant::ChangesBeforeAcceptance);
+            actions.extend((is_joint && may_step).then_some(Action::FinishChange { epoch }));
+            let may_start = match is_joint {
+                true => {
+                    history.is_revocable || model.has_mutant(Mutant::ReplacesAdoptedDestination)
                 }
+                false => may_step,
+            };
+            if may_start {
+                let destination = config.destinations.get(self.change_count).copied().unwrap_or(0);
+                let stores = list_bits(destination).filter(|it| self.can_enrol(model, epoch, *it));
+                actions.extend(stores.map(|store| Action::Enrol { epoch, store }));
+                actions.extend(
+                    self.find_destination(model, epoch).map(|_| Action::StartChange { epoch }),
+                );
             }
         }
-        let may_restore = self.histories.len() <= config.restore_count;
-        let destination = config.destinations.get(self.change_count).copied().unwrap_or(0);
+        let (may_restore, adopted) =
+            (self.histories.len() <= config.restore_count, self.restore.membership);
         for store in 0..STORE_COUNT {
-            let is_member = self.find_record(model, store).is_some();
-            actions.extend((is_member && may_restore).then_some(Action::Claim { store }));
-            actions.extend(
-                (!is_member && destination >> store & 1 != 0).then_some(Action::Enrol { store }),
-            );
+            if let Some(record) = self.find_record(model, store).filter(|_| may_restore) {
+                let is_later = record.membership > adopted;
+                actions.extend(is_later.then_some(Action::Read { store }));
+                let may_claim = !is_later || model.has_mutant(Mutant::KeepsFirstMembership);
+                actions.extend(
+                    (may_claim && adopted.contains(&record)).then_some(Action::Claim { store }),
+                );
+            }
             if config.has_loss && !self.is_store_lost {
                 let sources = (0..STORE_COUNT).filter(|source| *source != store).map(Some);
                 actions.extend(sources.chain([None]).map(|source| Action::Lose { store, source }));
@@ -171,7 +195,9 @@ impl Protocol for State {
         if model.has_mutant(Mutant::ClaimsOnlyOldStores) {
             membership.new_ids = membership.old_ids;
         }
-        actions.extend(membership.has_quorum(acknowledged_ids).then_some(Action::FinishRestore));
+        if membership.has_quorum(acknowledged_ids) {
+            actions.extend([false, true].map(|is_reversed| Action::FinishRestore { is_reversed }));
+        }
     }
 
     fn apply_action(&mut self, model: &StoreChangesModel, action: Action) {
@@ -182,15 +208,17 @@ impl Protocol for State {
                 (history.has_ceiling, history.acknowledged_ids) = (true, 0);
             }
             Action::Write { epoch, store } => self.write_record(epoch, store),
-            Action::Enrol { store } => {
-                let is_new_id = self.enrolled_ids >> store & 1 != 0
-                    && !model.has_mutant(Mutant::OmitsNonceFromId);
-                let id_index = store + usize::from(is_new_id) * STORE_COUNT;
+            Action::Enrol { epoch, store } => {
+                let id_index =
+                    self.find_unused_id(model, store).expect("the store can be enrolled");
                 self.enrolled_ids |= 1 << id_index;
-                self.records[store] = Some(Record { id_index, ..Record::default() });
+                let membership = self.histories[epoch].membership;
+                self.records[store] =
+                    Some(Record { id_index, owner: epoch, membership, has_ceiling: false });
             }
             Action::StartChange { epoch } => {
-                let new_ids = self.find_destination(model).expect("the destination is enrolled");
+                let new_ids =
+                    self.find_destination(model, epoch).expect("the destination is enrolled");
                 self.change_count += 1;
                 let is_forced = model.has_mutant(Mutant::SkipsJointMembership);
                 let old_ids =
@@ -205,9 +233,18 @@ impl Protocol for State {
                 self.is_store_lost = true;
                 self.records[store] = source.and_then(|source| self.records[source]);
             }
-            Action::Claim { store } => self.claim_record(model, store),
-            Action::FinishRestore => {
+            Action::Claim { store } => self.claim_record(store),
+            Action::Read { store } => {
+                self.restore.membership = self.records[store].expect("it has a record").membership;
+            }
+            Action::FinishRestore { is_reversed } => {
                 let mut history = std::mem::take(&mut self.restore);
+                if is_reversed {
+                    std::mem::swap(
+                        &mut history.membership.old_ids,
+                        &mut history.membership.new_ids,
+                    );
+                }
                 (history.membership.revision, history.acknowledged_ids) =
                     ((self.histories.len(), 0), 0);
                 history.is_accepted = model.has_mutant(Mutant::TrustsAdoptedMembership);
@@ -244,16 +281,44 @@ impl State {
         })
     }
 
+    /// Returns the record of `store` if it is a member for `epoch`, or is enrolled at its present revision.
+    fn find_enrolled_record(
+        &self,
+        model: &StoreChangesModel,
+        epoch: usize,
+        store: usize,
+    ) -> Option<Record> {
+        let membership = self.histories[epoch].membership;
+        self.find_record(model, store)
+            .filter(|it| membership.contains(it) || it.membership == membership)
+    }
+
+    fn find_unused_id(&self, model: &StoreChangesModel, store: usize) -> Option<usize> {
+        let mut id_indexes = (store..StoreIds::BITS as usize).step_by(STORE_COUNT);
+        id_indexes.find(|it| {
+            self.enrolled_ids >> it & 1 == 0 || model.has_mutant(Mutant::OmitsNonceFromId)
+        })
+    }
+
+    fn can_enrol(&self, model: &StoreChangesModel, epoch: usize, store: usize) -> bool {
+        let is_earlier =
+            |it: Record| it.owner <= epoch && it.membership < self.histories[epoch].membership;
+        self.find_enrolled_record(model, epoch, store).is_none()
+            && self.find_record(model, store).is_none_or(is_earlier)
+            && self.find_unused_id(model, store).is_some()
+    }
+
     /// Returns the IDs after the next change, once all its stores are enrolled.
-    fn find_destination(&self, model: &StoreChangesModel) -> Option<StoreIds> {
+    fn find_destination(&self, model: &StoreChangesModel, epoch: usize) -> Option<StoreIds> {
         let mut stores = list_bits(*model.config.destinations.get(self.change_count)?);
-        stores.try_fold(0, |ids, store| Some(ids | 1 << self.find_record(model, store)?.id_index))
+        stores.try_fold(0, |ids, store| {
+            Some(ids | 1 << self.find_enrolled_record(model, epoch, store)?.id_index)
+        })
     }
 
     fn can_write(&self, model: &StoreChangesModel, epoch: usize, store: usize) -> bool {
-        let Membership { old_ids, new_ids, .. } = self.histories[epoch].membership;
         self.find_record(model, store).is_some_and(|record| {
-            (old_ids | new_ids) >> record.id_index & 1 != 0
+            self.histories[epoch].membership.contains(&record)
                 && (record.owner <= epoch || model.has_mutant(Mutant::IgnoresOwner))
         })
     }
@@ -271,21 +336,20 @@ impl State {
         }
     }
 
-    fn claim_record(&mut self, model: &StoreChangesModel, store: usize) {
+    fn claim_record(&mut self, store: usize) {
         let (restore, record) = (&mut self.restore, &mut self.records[store]);
         let record = record.as_mut().expect("only a member is claimed");
-        record.owner = self.histories.len();
+        (record.owner, record.membership) = (self.histories.len(), restore.membership);
         restore.acknowledged_ids |= 1 << record.id_index;
         restore.has_ceiling |= record.has_ceiling;
-        if restore.membership == Membership::default()
-            || !model.has_mutant(Mutant::KeepsFirstMembership)
-        {
-            restore.membership = restore.membership.max(record.membership);
-        }
     }
 }
 
 impl Membership {
+    fn contains(&self, record: &Record) -> bool {
+        (self.old_ids | self.new_ids) >> record.id_index & 1 != 0
+    }
+
     fn has_quorum(&self, ids: StoreIds) -> bool {
         [self.old_ids, self.new_ids].into_iter().all(|members| {
             is_majority((members & ids).count_ones() as usize, members.count_ones() as usize)
@@ -297,7 +361,7 @@ impl History {
     fn log_membership(&mut self, model: &StoreChangesModel, old_ids: StoreIds, new_ids: StoreIds) {
         let (epoch, counter) = self.membership.revision;
         self.membership = Membership { revision: (epoch, counter + 1), old_ids, new_ids };
-        self.is_accepted = false;
+        (self.is_accepted, self.is_revocable) = (false, old_ids != new_ids);
         if !model.has_mutant(Mutant::KeepsAcknowledgements) {
             self.acknowledged_ids = 0;
         }

@@ -44,13 +44,10 @@ impl World {
         let slots = BTreeSet::from_iter(
             self.replicas.values().filter(may_have_stored).map(|replica| replica.slot),
         );
-        let (disk_count, voter_slots) =
-            (slots.len(), self.checker.history.get_entry(mark).outline.voter_slots);
-        ensure(voter_slots.has_majority(slots), Property::Durability, || {
-            format!(
-                "a binding at {} was answered while {disk_count} disks had synced it",
-                mark.position
-            )
+        self.checker.history.list_deciding_sets(mark).try_for_each(|voter_slots| {
+            ensure(voter_slots.has_majority(slots.iter().copied()), Property::Durability, || {
+                format!("a binding at {} was answered while only {slots:?} of {voter_slots} had synced it", mark.position)
+            })
         })
     }
 }

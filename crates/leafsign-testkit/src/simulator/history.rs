@@ -33,6 +33,8 @@ pub struct Outline {
     pub cluster_version: u32,
     /// In a joint change, the new ones. Every commit needs a majority of them.
     pub voter_slots: SlotSet,
+    /// In a joint change, the old ones, and the index of the entry that has started it.
+    joint_change: Option<(SlotSet, u64)>,
     session_count: u64,
     is_sealed: bool,
 }
@@ -50,6 +52,8 @@ pub struct History {
     marks_by_index: BTreeMap<u64, Vec<Mark>>,
     /// The entry before each branch's first, and the branch's last.
     branches: Vec<(Option<Mark>, Mark)>,
+    /// The entries that end a joint change.
+    joint_ends: Vec<Mark>,
     /// By request ID and leaf.
     bindings: BTreeMap<(String, u64), Vec<Binding>>,
 }
@@ -67,8 +71,11 @@ impl History {
         });
         let mut outline =
             parent.map(|parent| self.get_entry(parent).outline.clone()).unwrap_or_default();
-        outline.voter_slots =
-            entry.members.as_ref().map_or(outline.voter_slots, |it| it.get_new_slots());
+        if let Some(members) = &entry.members {
+            self.joint_ends.extend(outline.joint_change.map(|_| mark));
+            outline.joint_change = members.is_joint().then_some((outline.voter_slots, index));
+            outline.voter_slots = members.get_new_slots();
+        }
         let batch =
             Batch::decode(entry.get_payload(), u32::MAX).expect("a leader logs valid batches");
         let Batch { version, mut decisions, .. } = batch.unwrap_or_default();
@@ -109,6 +116,10 @@ impl History {
         is_new
     }
 
+    pub fn contains(&self, mark: Mark) -> bool {
+        self.entries.contains_key(&mark)
+    }
+
     /// Returns an entry that has been logged.
     pub fn get_entry(&self, mark: Mark) -> &Entry {
         &self.entries[&mark]
@@ -127,6 +138,16 @@ impl History {
 
     pub fn get_outline(&self, mark: Mark) -> &Outline {
         &self.get_entry(mark).outline
+    }
+
+    /// Returns each set of which a majority must hold the entry before it is committed. A leader counts
+    /// by the end of its log, so the old set of a joint change drops out once that end is logged.
+    pub fn list_deciding_sets(&self, mark: Mark) -> impl Iterator<Item = SlotSet> + use<> {
+        let Outline { voter_slots, joint_change, .. } = *self.get_outline(mark);
+        let is_ended = || self.joint_ends.iter().any(|end| self.is_ancestor(mark, *end));
+        let joint_change =
+            joint_change.filter(|(_, index)| *index == mark.position.index || !is_ended());
+        [voter_slots].into_iter().chain(joint_change.map(|(old_slots, _)| old_slots))
     }
 
     pub fn list_committed_marks(&self) -> impl Iterator<Item = Mark> {

@@ -9,10 +9,12 @@ use leafsign_protocol::operator::OperatorRequest;
 use leafsign_protocol::{MembershipStatus, ReplicaChange, Slot, SlotSet};
 use leafsign_signer::core::Input;
 
+use super::fault_kinds::Fault;
+use super::network::NodeId;
 use super::operator_state::Reply;
 use super::report::{Property, Report, Violation, ensure};
 use super::schedule::Schedule;
-use super::settings::{Settings, choose};
+use super::settings::{Build, Settings, choose};
 use super::world::World;
 
 const MACHINE_COUNT: u8 = 8;
@@ -67,11 +69,37 @@ impl World {
         latest.map_or(configured, |replica| replica.get_replicas().slots)
     }
 
-    /// Returns the voters of the last commit; in a joint change, the new ones.
-    pub(super) fn get_voter_slots(&self) -> SlotSet {
-        match self.checker.last_commit.filter(|_| self.settings.configured_slots.is_some()) {
-            Some(mark) => self.checker.history.get_outline(mark).voter_slots,
-            None => self.settings.get_configured_slots(),
+    /// Returns the voters of the last commit, and those of each running log that continues it. A joint
+    /// change needs its new set as soon as it is logged.
+    pub(super) fn list_voter_sets(&self) -> Vec<SlotSet> {
+        let Some(commit) =
+            self.checker.last_commit.filter(|_| self.settings.configured_slots.is_some())
+        else {
+            return vec![self.settings.get_configured_slots()];
+        };
+        let history = &self.checker.history;
+        let processes = self.replicas.values().filter_map(|replica| replica.process.as_ref());
+        let ends = processes.filter_map(|it| it.memory.replica.get_raft().get_log().get_last());
+        let ends = ends.filter(|end| history.contains(*end) && history.is_ancestor(commit, *end));
+        ends.chain([commit]).flat_map(|mark| history.list_deciding_sets(mark)).collect()
+    }
+
+    /// Upgrades each added replica that exits because the cluster version has risen before its addition.
+    pub(super) fn upgrade_added_replicas(&mut self) {
+        let Some(commit) =
+            self.checker.last_commit.filter(|_| self.settings.configured_slots.is_some())
+        else {
+            return;
+        };
+        let max_cluster_version = self.checker.history.get_outline(commit).cluster_version;
+        for slot in self.get_member_slots().iter() {
+            let build = self.get_replica(NodeId::Replica(slot)).build;
+            if build.max_cluster_version < max_cluster_version {
+                self.inject_fault(Fault::InstallBuild {
+                    slot,
+                    build: Build { max_cluster_version, ..build },
+                });
+            }
         }
     }
 

@@ -96,6 +96,7 @@ const BENIGN_KINDS: &[Kind] = &[
 ];
 
 const DISK_LOSS_KINDS: &[Kind] = &[
+    (30, |schedule, world| schedule.generate_interrupted_change(world, false)),
     (15, |schedule, world| {
         let damage = choose(
             &mut schedule.rng,
@@ -135,6 +136,7 @@ const COPY_KINDS: &[Kind] = &[
     (15, |schedule, world| schedule.generate_revert(world, world.list_nodes())),
     (20, Schedule::generate_drill),
     (20, Schedule::generate_restore_on_old_stores),
+    (100, |schedule, world| schedule.generate_interrupted_change(world, true)),
     (25, Schedule::generate_clones),
     (15, |schedule, world| {
         let source = CopySource::DiskWithOldClock(schedule.choose_snapshot(world)?);
@@ -303,6 +305,41 @@ impl Schedule {
             (now_ms, Fault::MoveStores(store_set)),
             (now_ms + delay_ms, Fault::RevertConfiguration),
             (now_ms + delay_ms, Fault::RestoreDisks { nodes, snapshot }),
+        ]);
+        None
+    }
+
+    /// Stalls a change of the stores in any step. A restore, a revert or another change follows (S12, S13).
+    fn generate_interrupted_change(&mut self, world: &World, may_revert: bool) -> Option<Fault> {
+        let (snapshot, stall_ms) = (world.snapshots.len(), world.now_ms + self.rng.u64(..250));
+        let (snapshot_ms, end_ms) =
+            (self.rng.u64(world.now_ms..=stall_ms), stall_ms + self.rng.u64(..3000));
+        let [first_move, second_move] =
+            [(); 2].map(|()| Fault::MoveStores(self.rng.usize(..RANDOM_STORE_SET_COUNT)));
+        let store_indexes = (0..world.stores.len()).filter(|_| self.rng.bool()).collect();
+        let until_ms = end_ms + self.rng.u64(..6000);
+        let degradation = StoreDegradation {
+            refuses_record_writes: true,
+            until_ms,
+            ..StoreDegradation::default()
+        };
+        let last_fault = match self.rng.u8(..4) {
+            0 => second_move,
+            1 if may_revert => Fault::RevertMemory {
+                nodes: self.choose_replicas(world),
+                snapshot,
+                lag_duration_ms: 0,
+            },
+            _ => Fault::RestoreDisks {
+                nodes: world.list_slots().into_iter().map(NodeId::Replica).collect(),
+                snapshot,
+            },
+        };
+        self.queued_faults.extend([
+            (world.now_ms, first_move),
+            (snapshot_ms, Fault::TakeSnapshot),
+            (stall_ms, Fault::DegradeStores { store_indexes, degradation }),
+            (end_ms, last_fault),
         ]);
         None
     }

@@ -46,11 +46,12 @@ impl World {
             }
         }
         trace::set_context(self.now_ms, None);
-        let voter_slots = self.get_voter_slots();
-        let lacking_count = self.count_replicas_without_vote(voter_slots);
-        let spare_count = (voter_slots.len() - 1) / 2;
-        self.may_have_lost_majority |= lacking_count > spare_count
-            || (lacking_count > 0 && self.now_ms < self.unreachable_until_ms);
+        for voter_slots in self.list_voter_sets() {
+            let lacking_count = self.count_replicas_without_vote(voter_slots);
+            let spare_count = (voter_slots.len() - 1) / 2;
+            self.may_have_lost_majority |= lacking_count > spare_count
+                || (lacking_count > 0 && self.now_ms < self.unreachable_until_ms);
+        }
         if self.now_ms % STATUS_INTERVAL_MS < self.settings.step_ms {
             self.poll_statuses()?;
         }

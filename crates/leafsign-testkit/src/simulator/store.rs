@@ -8,7 +8,9 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use leafsign_ledger::KeyEncryptionKey;
-use leafsign_ledger::reservations::{Content, ObjectName, Record, StoreOperation, StoreResult};
+use leafsign_ledger::reservations::{
+    Content, ObjectName, Record, StoreMember, StoreOperation, StoreResult,
+};
 use leafsign_store::compute_content_etag;
 
 use super::store_responses::ResponseLog;
@@ -128,12 +130,11 @@ impl fmt::Display for Store {
                 write!(formatter, "[redirect of {slot} to {}, with {id:?}]", redirect.url)
             }
             Content::Record(record) => {
-                let Record { set_number, owner, store_ids, successor_urls, .. } = &*record;
-                let count = store_ids.len();
-                write!(
-                    formatter,
-                    "[set {set_number} of {count} stores, {owner}, {successor_urls:?}]"
-                )
+                let Record { set_number, owner, nonce, .. } = &*record;
+                let sets = record.membership.iter().flat_map(|membership| membership.list_sets());
+                let list_indexes = |set: &[StoreMember]| Vec::from_iter(set.iter().map(|it| parse_store_index(&it.url)));
+                let (sets, is_member) = (Vec::from_iter(sets.map(list_indexes)), record.is_member());
+                write!(formatter, "[set {set_number} of {sets:?}, {owner}, nonce {nonce:x}, is_member {is_member}]")
             }
             content => write!(formatter, "[{content:?}]"),
         })

@@ -1,9 +1,8 @@
 //! What the operator does about the stores: refills, moves, and the configuration for a restore.
 
-use std::sync::Arc;
-
-use leafsign_ledger::consensus::is_majority;
-use leafsign_ledger::reservations::{Content, ObjectName, Record, compute_store_ids};
+use leafsign_ledger::reservations::{
+    Content, ObjectName, Record, StoreMember, StoreMembership, compute_store_ids, list_member_urls,
+};
 use leafsign_protocol::Appended;
 use leafsign_protocol::operator::{
     MoveOptions, OperatorError, OperatorRequest, ReplicaStatus, StoreState,
@@ -13,7 +12,7 @@ use super::fault_kinds::Stop;
 use super::network::NodeId;
 use super::report::Violation;
 use super::settings::{Build, Settings};
-use super::store::{STORE_SETS, list_store_urls, parse_store_index, split_query};
+use super::store::{list_store_urls, parse_store_index, split_query};
 use super::world::World;
 
 impl World {
@@ -86,6 +85,7 @@ impl World {
         if std::mem::take(&mut self.operator.needs_upgrade) {
             self.finish_upgrade();
         }
+        self.upgrade_added_replicas();
         let Some(leader) = self.find_leader() else { return Ok(()) };
         let stores = self
             .list_statuses()
@@ -125,37 +125,32 @@ impl World {
         }
     }
 
-    /// Returns the set of stores of which a majority holds a record that is neither retired nor replaced.
-    /// A generation can leave several, of which the latest counts.
+    /// Returns the stores of the latest membership that has a quorum. A generation can leave several.
     pub(super) fn find_live_store_set(&self) -> Option<usize> {
-        let live_sets = self.operator.store_sets.iter().filter_map(|store_set| {
-            let (indexes, ids) =
-                (STORE_SETS[*store_set], compute_store_ids(&list_store_urls(*store_set)));
-            let records = indexes.iter().filter_map(|index| self.stores[*index].read_record());
-            let revision = records.clone().map(|record| get_revision(&record)).max();
-            let live = records.filter(|record| {
-                record.store_ids == ids
-                    && record.successor_urls.is_none()
-                    && Some(get_revision(record)) == revision
-            });
-            is_majority(live.count(), indexes.len()).then_some((revision, *store_set))
-        });
-        live_sets.max_by_key(|(revision, _)| *revision).map(|(_, store_set)| store_set)
+        let read_record =
+            |member: &StoreMember| self.stores[parse_store_index(&member.url)].read_record();
+        let is_live = |membership: &StoreMembership| {
+            let holds = |member: &StoreMember| {
+                read_record(member)
+                    .is_some_and(|it| (it.store_id, it.nonce) == (member.store_id, member.nonce))
+            };
+            let mut records = membership.list_members().filter_map(read_record);
+            membership.has_quorum(holds) && !records.any(|it| it.is_later_than(membership.revision))
+        };
+        let live = self.list_memberships().filter(is_live).max_by_key(|it| it.revision)?;
+        self.choose_store_set(&live)
     }
 
     /// Returns whether every replica runs with the stores that a cold start needs. If not, it
     /// restarts them with those.
     pub(super) fn configure_live_stores(&mut self) -> bool {
-        // Between a move's retirement of the old stores and its filling of the new ones, none is live.
-        // A restore then finishes the move, if every store is intact.
         let store_set = self.find_live_store_set().unwrap_or_else(|| {
-            let (store_set, stale_indexes) = self.find_successor_set();
             let causes = &mut self.checker.causes;
             causes.are_stores_lost |= causes.has_damaged_stores || causes.highest_generation > 0;
-            if causes.are_stores_lost {
-                stale_indexes.into_iter().for_each(|index| self.erase_disk(NodeId::Store(index)));
-            }
-            store_set
+            let latest = self.list_memberships().max_by_key(|it| it.revision);
+            latest
+                .and_then(|it| self.choose_store_set(&it))
+                .unwrap_or(self.get_configured_store_set())
         });
         let is_configured = self.runs_with_store_set(store_set);
         if !is_configured {
@@ -167,51 +162,32 @@ impl World {
         is_configured
     }
 
-    /// Returns the set that the latest retired record names, or else the latest one with a record.
-    /// Also returns those of its stores that have an earlier record, or one of another set.
-    fn find_successor_set(&self) -> (usize, Vec<usize>) {
-        let records = self.stores.iter().filter_map(|store| store.read_record());
-        // A placeholder, or the record of an earlier move, can name a set that is itself retired.
-        let records = Vec::from_iter(records);
-        let is_successor_retired = |record: &Record| {
-            let ids = record.successor_urls.as_deref().map(compute_store_ids);
-            records.iter().any(|other| {
-                Some(&other.store_ids) == ids.as_ref()
-                    && other.successor_urls.is_some()
-                    && get_revision(other) >= get_revision(record)
-            })
+    /// Returns that of each record. No simulated cluster changes its stores below cluster version 5.
+    fn list_memberships(&self) -> impl Iterator<Item = StoreMembership> {
+        let first_urls = list_store_urls(self.settings.get_first_store_set());
+        let read_membership = move |record: &Record| {
+            let first = || StoreMembership::from_set_number(record.set_number, &first_urls);
+            record.membership.as_deref().cloned().unwrap_or_else(first)
         };
-        // A move that has retired only a minority has not left its stores.
-        let is_retirement_unfinished = |record: &&Arc<Record>| {
-            let kept = records.iter().filter(|other| {
-                record.store_ids.contains(&other.store_id)
-                    && (other.successor_urls.is_none()
-                        || get_revision(other) < get_revision(record))
-            });
-            record.successor_urls.is_some() && is_majority(kept.count(), record.store_ids.len())
+        self.stores.iter().filter_map(move |store| Some(read_membership(&*store.read_record()?)))
+    }
+
+    /// A restore can end a change in either set, if one of its stores holds the joint membership. The
+    /// choice varies, and is stable until the next change.
+    fn choose_store_set(&self, membership: &StoreMembership) -> Option<usize> {
+        let holds_revision = |member: &StoreMember| {
+            let record = self.stores[parse_store_index(&member.url)].read_record();
+            record.is_some_and(|record| record.get_revision() == membership.revision)
         };
-        let latest =
-            records.iter().filter(|it| !is_retirement_unfinished(it)).max_by_key(|record| {
-                (
-                    get_revision(record),
-                    !is_successor_retired(record),
-                    record.successor_urls.is_some(),
-                )
-            });
-        let revision = latest.map(|record| get_revision(record));
-        let ids = latest.map(|record| {
-            record.successor_urls.as_deref().map_or(record.store_ids.clone(), compute_store_ids)
-        });
-        let has_ids =
-            |store_set: &usize| Some(compute_store_ids(&list_store_urls(*store_set))) == ids;
-        let store_set =
-            (0..STORE_SETS.len()).find(has_ids).unwrap_or(self.get_configured_store_set());
-        let is_stale = |index: &usize| {
-            self.stores[*index].read_record().is_some_and(|record| {
-                Some(get_revision(&record)) < revision || Some(&record.store_ids) != ids.as_ref()
-            })
-        };
-        (store_set, STORE_SETS[store_set].iter().copied().filter(is_stale).collect())
+        let sets = membership
+            .list_sets()
+            .filter(|set| !membership.is_joint() || set.iter().any(holds_revision));
+        let mut sets = Vec::from_iter(sets.map(|set| compute_store_ids(&list_member_urls(set))));
+        sets.sort();
+        let store_ids =
+            sets.get(membership.revision.set_number as usize / 2 % sets.len().max(1))?;
+        let mut store_sets = self.operator.store_sets.iter().rev().copied();
+        store_sets.find(|store_set| compute_store_ids(&list_store_urls(*store_set)) == *store_ids)
     }
 
     fn runs_with_store_set(&self, store_set: usize) -> bool {
@@ -248,9 +224,4 @@ impl World {
 /// Returns the request of `refill-stores`. With `are_stores_lost`, it is that of release 0.4.0.
 pub fn create_refill_request(are_stores_lost: bool) -> OperatorRequest {
     OperatorRequest::RefillStores { are_stores_lost }
-}
-
-/// Orders the records by their generation, and then by the moves within it.
-fn get_revision(record: &Record) -> (u8, u64) {
-    (record.owner.get_generation(), record.set_number)
 }

@@ -1,174 +1,225 @@
-//! A restore after an interrupted move needs no generation while the stores are intact.
+//! A change of the stores that stalls in any step needs no generation while the stores are intact.
 
 use leafsign_ledger::reservations::ObjectName;
-use leafsign_protocol::operator::{OperatorError, RecoveryPlan, RestoreRequest, StoresAssertion};
+use leafsign_protocol::mutants::Mutant;
+use leafsign_protocol::operator::{OperatorError, RecoveryPlan, RestoreRequest};
 use leafsign_testkit::simulator::{
-    Fault, MAIN_KEY, NodeId, Settings, StoreDegradation, World, run_scenario,
+    Fault, MAIN_KEY, NodeId, Property, Settings, StoreDegradation, World, create_refill_request,
+    run_scenario,
 };
+use rayon::prelude::*;
 
+use crate::moves::start_unfinished_move;
 use crate::script::*;
 
 /// The set of stores 3 to 5.
 const DESTINATION: usize = 2;
+const JOINT: &str = "stores.Joint";
+const FINAL: &str = "stores.Final";
 
-/// Retires the old stores, while `store_indexes` of the destination refuse the fill for `duration_ms`.
-pub fn stall_fill(
+fn count_steps(world: &World, step: &str) -> u64 {
+    world.get_counters().get(step).copied().unwrap_or(0)
+}
+
+fn refuse_record_writes_in(world: &mut World, store_indexes: Vec<usize>, duration_ms: u64) {
+    let until_ms = world.now_ms + duration_ms;
+    let degradation =
+        StoreDegradation { refuses_record_writes: true, until_ms, ..StoreDegradation::default() };
+    world.inject_fault(Fault::DegradeStores { store_indexes, degradation });
+}
+
+/// Starts a move to `store_set`. From `step` on, `store_indexes` refuse the record for `duration_ms`.
+pub fn stall_change(
     world: &mut World,
     store_set: usize,
+    step: &str,
     store_indexes: Vec<usize>,
     duration_ms: u64,
 ) -> Outcome {
-    let count_steps = |world: &World| {
-        ["move.Retiring", "move.Filling"].map(|step| world.get_counters().get(step).copied())
-    };
-    let earlier_counts = count_steps(world);
+    let earlier_count = count_steps(world, step);
     world.inject_fault(Fault::MoveStores(store_set));
-    assert!(world.run_until(3000, |world| count_steps(world) != earlier_counts)?);
-    refuse_writes(world, store_indexes, duration_ms);
-    // No head has moved at the end of the fill.
-    let count_fills = |world: &World| world.get_counters().get("move.MovingHeads").copied();
-    let earlier_fill_count = count_fills(world);
-    world.run_until(1000, |world| count_fills(world) != earlier_fill_count)?;
-    assert!(count_steps(world)[1] > earlier_counts[1], "the fill has not started");
-    Ok(())
+    assert!(world.run_until(3000, |world| count_steps(world, step) > earlier_count)?);
+    refuse_record_writes_in(world, store_indexes, duration_ms);
+    world.run_for(500)
 }
 
-fn restore(
+fn restore_backup_on(
     world: &mut World,
-    stores: StoresAssertion,
+    store_set: usize,
 ) -> Outcome<Result<RecoveryPlan, OperatorError>> {
-    world.recover_restored(RestoreRequest { stores, ..RestoreRequest::default() })
+    replace_disks(world, store_set, 0)?;
+    world.end_faults();
+    restore_on_intact_stores(world)
 }
 
+/// Restores on `store_set`, signs more than a reserve, and restores again without an assertion.
 fn restore_and_sign(world: &mut World, store_set: usize) -> Outcome {
+    restore_backup_on(world, store_set)?.expect("the stores are intact");
+    assert!(world.run_until(5000, World::is_move_finished)?, "the restore left the change open");
+    world.run_for(UNSEAL_NOTICE_MS)?;
+    sign_beyond_reserve(world)?;
     replace_disks(world, store_set, 0)?;
-    assert_refused(restore(world, StoresAssertion::Unstated)?, "--stores-intact");
-    restore(world, StoresAssertion::Intact)?.expect("the stores are intact");
+    world.recover_restored(RestoreRequest::default())?.expect("every store has the record");
     world.run_for(UNSEAL_NOTICE_MS)?;
     sign(world, MAIN_KEY)
 }
 
-#[test]
-fn restores_with_intact_stores_between_retirement_and_fill() {
-    // The last destination is a single store.
-    for (store_set, store_indexes) in
-        [(DESTINATION, vec![3, 4, 5]), (DESTINATION, vec![4, 5]), (4, vec![4])]
-    {
-        let report = run_scenario(0, create_settings(), |world| {
-            keep_signing(world, 2000)?;
-            stall_fill(world, store_set, store_indexes.clone(), 2000)?;
-            replace_disks(world, 0, 0)?;
-            assert_refused(restore(world, StoresAssertion::Intact)?, "moved to other stores");
-            restore_and_sign(world, store_set)?;
-            // The restore has finished the fill.
-            restore_backup(world, 0)
-        });
-        assert_eq!(report.violation, None, "{store_indexes:?}");
-        assert!(!report.counters.keys().any(|name| name.starts_with("limit.")), "{report:?}");
-    }
+fn sign_beyond_reserve(world: &mut World) -> Outcome {
+    (0..200).try_for_each(|_| sign(world, MAIN_KEY))
 }
 
 #[test]
-fn restores_after_a_failed_move_back() {
-    assert_passes(&create_settings(), |world| {
-        world.inject_fault(Fault::MoveStores(DESTINATION));
-        world.wait_for_recovery()?;
-        keep_signing(world, 2000)?;
-        stall_fill(world, 0, vec![0, 1, 2], 2000)?;
-        restore_and_sign(world, 0)
+fn restores_on_either_set_of_a_joint_membership() {
+    // The destination, the stores that stall, and the stores of the restore.
+    let cases = [
+        (DESTINATION, vec![3, 4, 5], 0),
+        (DESTINATION, vec![4, 5], 0),
+        (DESTINATION, vec![4, 5], DESTINATION),
+        (DESTINATION, vec![0, 1, 2], DESTINATION),
+        (DESTINATION, vec![1, 2], 0),
+        (3, vec![1, 2], 3),
+        (1, vec![1, 2], 1),
+        (4, vec![4], 0),
+    ];
+    cases.into_par_iter().for_each(|(destination, store_indexes, store_set)| {
+        let report = run_scenario(0, create_settings(), |world| {
+            keep_signing(world, 2000)?;
+            stall_change(world, destination, JOINT, store_indexes.clone(), FAULT_DURATION_MS)?;
+            restore_and_sign(world, store_set)
+        });
+        assert_eq!(report.violation, None, "{destination}, {store_indexes:?}, {store_set}");
+        assert_eq!(report.counters.get("stores.AdoptedJoint"), Some(&1), "{report:?}");
+        assert!(!report.counters.keys().any(|name| name.starts_with("limit.")), "{report:?}");
     });
 }
 
 #[test]
-fn retires_nothing_for_a_destination_that_refuses_writes() {
+fn restore_on_stores_that_are_only_enrolled_names_the_present_ones() {
     assert_passes(&create_settings(), |world| {
+        // The enrolment of the last store fails, so nothing depends on the others.
         refuse_writes(world, vec![5], 4000);
         world.inject_fault(Fault::MoveStores(DESTINATION));
         keep_signing(world, 3000)?;
-        assert!(!world.get_counters().contains_key("move.Retiring"));
-        // The placeholders must not make the destination look like an unfilled one.
-        replace_disks(world, DESTINATION, 0)?;
-        assert_refused(
-            restore(world, StoresAssertion::Intact)?,
-            "lost their heads or their record",
-        );
-        replace_disks(world, 0, 0)?;
-        restore(world, StoresAssertion::Intact)?.map(drop).expect("the old stores are valid");
+        assert_eq!(count_steps(world, JOINT), 0);
+        assert_refused(restore_backup_on(world, DESTINATION)?, "s3://store-0, s3://store-1");
+        restore_backup_on(world, 0)?.map(drop).expect("the old stores are valid");
         Ok(())
     });
 }
 
-/// The old records are retired in both cases, and their ceilings are stale.
 #[test]
-fn inherits_nothing_into_a_destination_that_was_used() {
+fn restores_only_on_the_destination_once_one_of_its_stores_has_left_the_joint_membership() {
+    assert_passes(&create_settings(), |world| {
+        stall_change(world, DESTINATION, FINAL, vec![4, 5], FAULT_DURATION_MS)?;
+        assert_refused(restore_backup_on(world, 0)?, "moved to other stores");
+        restore_and_sign(world, DESTINATION)
+    });
+}
+
+/// No head can move, so only the old stores' records show the move.
+fn restore_on_old_stores_with_every_head(world: &mut World) -> Outcome {
+    start_unfinished_move(world)?;
+    sign_beyond_reserve(world)?;
+    assert_refused(restore_backup_on(world, 0)?, "moved to other stores");
+    Ok(())
+}
+
+#[test]
+fn catches_a_move_without_a_joint_membership() {
+    assert_caught(
+        Mutant::SkipsJointMembership,
+        Property::Accounting,
+        create_settings(),
+        restore_on_old_stores_with_every_head,
+    );
+}
+
+#[test]
+fn catches_a_restore_that_claims_only_one_set_of_a_joint_membership() {
+    assert_caught(
+        Mutant::ClaimsOnlyConfiguredStores,
+        Property::Accounting,
+        create_settings(),
+        restore_on_old_stores_with_every_head,
+    );
+}
+
+#[test]
+fn ceilings_rise_during_a_joint_membership_and_beside_a_new_store_that_refuses_writes() {
+    assert_passes(&create_settings(), |world| {
+        stall_change(world, DESTINATION, JOINT, vec![2, 5], FAULT_DURATION_MS)?;
+        sign_beyond_reserve(world)?;
+        restore_and_sign(world, DESTINATION)
+    });
+}
+
+#[test]
+fn returns_to_the_old_stores_after_the_loss_of_the_destination() {
+    for store_set in [0, 3] {
+        assert_passes(&create_settings(), |world| {
+            stall_change(world, DESTINATION, JOINT, vec![3, 4, 5], 1000)?;
+            isolate(world, vec![NodeId::Store(4), NodeId::Store(5)], FAULT_DURATION_MS);
+            world.run_for(3000)?;
+            assert_eq!(count_steps(world, FINAL), 0);
+            move_stores(world, store_set)?;
+            sign_beyond_reserve(world)?;
+            assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
+            restore_and_sign(world, store_set)
+        });
+    }
+}
+
+#[test]
+fn refill_enrols_the_emptied_destination_of_a_stalled_move() {
+    assert_passes(&create_settings(), |world| {
+        stall_change(world, DESTINATION, JOINT, vec![3, 4, 5], 2000)?;
+        for index in 3..6 {
+            world.delete_object(NodeId::Store(index), ObjectName::Record);
+        }
+        world.run_for(2000)?;
+        world.call_coordinator(create_refill_request(false))?.1.expect("the old stores are intact");
+        assert!(world.run_until(15_000, World::is_move_finished)?);
+        sign_beyond_reserve(world)
+    });
+}
+
+/// The old stores keep the joint membership, and their ceilings are stale.
+#[test]
+fn refuses_a_restore_after_the_loss_of_a_destination_that_was_used() {
     type Damage = fn(Vec<NodeId>) -> Fault;
     let damages: [Damage; 2] =
         [Fault::EraseDisks, |nodes| Fault::RestoreDisks { nodes, snapshot: 0 }];
-    for damage in damages {
-        let mut reply = None;
+    for (damage, store_set) in damages.into_iter().flat_map(|it| [(it, 0), (it, DESTINATION)]) {
         let report = run_scenario(0, create_settings(), |world| {
-            stall_fill(world, DESTINATION, vec![3, 4, 5], 2000)?;
+            stall_change(world, DESTINATION, JOINT, vec![3, 4, 5], 2000)?;
             world.inject_fault(Fault::TakeSnapshot);
             assert!(world.run_until(15_000, World::is_move_finished)?);
             keep_signing(world, 2000)?;
             drop_frames_in_flight(world)?;
             world.inject_fault(damage((3..6).map(NodeId::Store).collect()));
-            replace_disks(world, DESTINATION, 0)?;
-            reply = Some(restore(world, StoresAssertion::Intact)?);
-            world.inject_fault(Fault::EraseDisks((3..6).map(NodeId::Store).collect()));
+            assert_refused(restore_backup_on(world, store_set)?, "stores");
             start_generation(world).map(drop)
         });
-        assert_eq!(report.violation, None);
-        assert_refused(reply.unwrap(), "--stores-lost");
+        assert_eq!(report.violation, None, "store_set {store_set}");
     }
 }
 
-/// Signs more than a reserve, while the last store of the destination has only its placeholder.
-fn sign_during_partial_fill(world: &mut World) -> Outcome {
-    stall_fill(world, DESTINATION, vec![5], FAULT_DURATION_MS)?;
-    for index in 0..300 {
-        assert!(try_sign(world, 0, MAIN_KEY, 5000)?, "request {index} was not signed");
-    }
-    Ok(())
-}
-
-#[test]
-fn signing_continues_while_one_new_store_refuses_the_fill() {
-    assert_passes(&create_settings(), |world| {
-        sign_during_partial_fill(world)?;
-        refuse_writes(world, vec![5], 0);
-        assert!(world.run_until(15_000, World::is_move_finished)?);
-        Ok(())
-    });
-}
-
-#[test]
-fn restores_from_a_destination_of_which_only_a_majority_was_filled() {
-    assert_passes(&create_settings(), |world| {
-        sign_during_partial_fill(world)?;
-        replace_disks(world, DESTINATION, 0)?;
-        refuse_writes(world, vec![5], 0);
-        restore(world, StoresAssertion::Intact)?.expect("the stores are intact");
-        world.run_for(UNSEAL_NOTICE_MS)?;
-        keep_signing(world, 1000)
-    });
-}
-
-/// The destination has the records of generation 0, which the move replaces with its placeholders.
+/// The destination has the records of generation 0, which the enrolment replaces.
 #[test]
 fn restores_during_a_move_to_the_stores_of_an_earlier_generation() {
     assert_passes(&create_settings(), |world| {
         replace_disks(world, DESTINATION, 0)?;
         start_generation(world)?;
         keep_signing(world, 2000)?;
-        stall_fill(world, 0, vec![0, 1, 2], 2000)?;
-        restore_and_sign(world, 0)
+        stall_change(world, 0, JOINT, vec![1, 2], FAULT_DURATION_MS)?;
+        restore_backup_on(world, 0)?.expect("the stores are intact");
+        world.run_for(UNSEAL_NOTICE_MS)?;
+        sign(world, MAIN_KEY)
     });
 }
 
-/// One record of generation 1 beside two of generation 0 looks like an unfinished fill.
 #[test]
-fn inherits_nothing_into_stores_that_went_back_to_an_earlier_generation() {
+fn refuses_a_restore_on_stores_that_went_back_to_an_earlier_generation() {
     assert_passes(&create_settings(), |world| {
         world.inject_fault(Fault::TakeSnapshot);
         replace_disks(world, 0, 0)?;
@@ -178,51 +229,41 @@ fn inherits_nothing_into_stores_that_went_back_to_an_earlier_generation() {
         drop_frames_in_flight(world)?;
         let nodes = vec![NodeId::Store(0), NodeId::Store(1)];
         world.inject_fault(Fault::RestoreDisks { nodes, snapshot: 0 });
-        replace_disks(world, 0, 0)?;
-        assert_refused(restore(world, StoresAssertion::Intact)?, "generation 1");
+        assert_refused(restore_backup_on(world, 0)?, "generation 1");
         Ok(())
     });
 }
 
-/// The heads have not left store 0, so only its retired record names the other two.
+/// The heads have not left store 0, so only its membership names the other two.
 #[test]
 fn restores_during_a_move_to_one_of_the_old_stores() {
     assert_passes(&Settings { store_count: 1, ..create_settings() }, |world| {
-        let count_steps = |world: &World, step| world.get_counters().get(step).copied();
         keep_signing(world, 500)?;
         (1..3).for_each(|index| world.damage_object(index, ObjectName::Head(index as u8)));
         world.inject_fault(Fault::MoveStores(0));
-        assert!(world.run_until(3000, |world| count_steps(world, "move.MovingHeads").is_some())?);
+        assert!(world.run_until(3000, |world| count_steps(world, "stores.MovingHeads") > 0)?);
         world.run_for(200)?;
-        let fill_count = count_steps(world, "move.Filling");
-        world.inject_fault(Fault::MoveStores(1));
-        assert!(world.run_until(3000, |world| count_steps(world, "move.Filling") > fill_count)?);
-        refuse_writes(world, vec![0], 500);
+        stall_change(world, 1, JOINT, vec![1, 2], FAULT_DURATION_MS)?;
         restore_and_sign(world, 1)
     });
 }
 
-/// The next move starts before store 5 is filled, and retires only store 3.
+/// The record from before the store was emptied returns, as by a delayed write.
 #[test]
-fn restores_on_a_set_with_a_placeholder_and_one_retired_record() {
-    let refuse_record_writes_in = |world: &mut World, store_indexes, duration_ms| {
-        let until_ms = world.now_ms + duration_ms;
-        let degradation =
-            StoreDegradation { refuses_record_writes: true, until_ms, ..Default::default() };
-        world.inject_fault(Fault::DegradeStores { store_indexes, degradation });
-    };
-    let count_steps = |world: &World, step: &str| world.get_counters().get(step).copied();
-    assert_passes(&create_settings(), |world| {
-        world.inject_fault(Fault::MoveStores(DESTINATION));
-        assert!(world.run_until(3000, |world| count_steps(world, "move.Retiring") == Some(1))?);
-        refuse_record_writes_in(world, vec![5], FAULT_DURATION_MS);
-        keep_signing(world, 5000)?;
-        refuse_record_writes_in(world, vec![4], FAULT_DURATION_MS);
-        world.inject_fault(Fault::MoveStores(0));
-        assert!(world.run_until(3000, |world| count_steps(world, "move.Retiring") == Some(2))?);
-        world.run_for(500)?;
-        replace_disks(world, DESTINATION, 0)?;
-        refuse_record_writes_in(world, vec![4, 5], 0);
-        restore_and_sign(world, DESTINATION)
+fn catches_a_refill_that_keeps_the_identity_of_the_store() {
+    assert_caught(Mutant::EnrolsWithoutNonce, Property::Stability, create_settings(), |world| {
+        world.inject_fault(Fault::TakeSnapshot);
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Store(2)]));
+        world.call_coordinator(create_refill_request(false))?.1.expect("two stores are intact");
+        refuse_record_writes_in(world, vec![1], FAULT_DURATION_MS);
+        sign_beyond_reserve(world)?;
+        drop_frames_in_flight(world)?;
+        // The stale records of the stores 1 and 2 are no quorum, since store 2 is no member any more.
+        world.inject_fault(Fault::RestoreDisks { nodes: vec![NodeId::Store(2)], snapshot: 0 });
+        isolate(world, vec![NodeId::Store(0)], FAULT_DURATION_MS);
+        replace_disks(world, 0, 0)?;
+        refuse_record_writes_in(world, vec![1], 0);
+        restore_on_intact_stores(world)?.expect_err("only store 1 is a member");
+        Ok(())
     });
 }

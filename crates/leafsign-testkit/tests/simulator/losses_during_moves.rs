@@ -4,7 +4,7 @@ use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, World, run_scenario};
 
 use crate::script::*;
 
-const MOVE_STEPS: [&str; 3] = ["move.Retiring", "move.Filling", "move.MovingHeads"];
+const MOVE_STEPS: [&str; 3] = ["stores.Joint", "stores.Final", "stores.MovingHeads"];
 
 /// Runs a move to `store_set` until `step` starts.
 fn start_move(world: &mut World, store_set: usize, step: &str) -> Outcome {

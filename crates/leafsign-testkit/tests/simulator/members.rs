@@ -5,7 +5,7 @@ use leafsign_testkit::simulator::{Fault, NodeId, SeedRunner, Settings, World, ru
 
 use crate::script::{
     FAULT_DURATION_MS, Outcome, assert_passes, assert_refused, create_settings, isolate,
-    keep_signing, kill, list_replicas, try_sign, try_sign_within,
+    keep_signing, kill, list_replicas, recover_restored, try_sign, try_sign_within, wait_for_seal,
 };
 
 const RANDOM_SEED_COUNT: u64 = 40;
@@ -136,5 +136,37 @@ fn keeps_signing_beside_a_new_replica_that_never_starts() {
             "two of three voters sign"
         );
         remove_replica(world, 3)
+    });
+}
+
+/// Store 0 holds two of the four heads.
+#[test]
+fn advises_no_generation_after_the_loss_of_one_store_with_half_of_the_heads() {
+    assert_passes(&create_member_settings(), |world| {
+        add_replica(world, 3)?;
+        world.configure_members();
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Store(0)]));
+        let advice = wait_for_seal(world)?;
+        assert!(advice.contains("the heads of ledger-0, ledger-3 are lost"), "{advice}");
+        assert!(advice.contains("--stores-intact") && !advice.contains("--generation"), "{advice}");
+        assert_eq!(recover_restored(world)?.epoch.get_generation(), 0);
+        keep_signing(world, 300)
+    });
+}
+
+#[test]
+fn reports_no_seal_for_a_partition_between_two_voters_beside_a_new_replica() {
+    assert_passes(&create_member_settings(), |world| {
+        remove_replica(world, 0)?;
+        isolate(world, list_nodes(3..4), 1000);
+        world.start_change(world.create_addition(Slot(3)))?.expect("the addition starts");
+        world.run_for(500)?;
+        isolate(world, list_nodes(1..2), 8000);
+        assert!(
+            !world.run_until(7000, |world| world.find_seal().is_some())?,
+            "{:?}",
+            world.find_seal()
+        );
+        world.wait_for_members(SlotSet::from_count(4).without_slot(Slot(0)))
     });
 }

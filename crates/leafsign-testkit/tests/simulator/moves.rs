@@ -1,5 +1,6 @@
 //! A move to other stores is safe to interrupt at every step.
 
+use leafsign_ledger::reservations::ObjectName;
 use leafsign_protocol::mutants::Mutant;
 use leafsign_protocol::operator::{MoveOptions, OperatorRequest, RestoreRequest, StoresAssertion};
 use leafsign_protocol::{Appended, Slot};
@@ -9,7 +10,7 @@ use leafsign_testkit::simulator::{
 };
 use rayon::prelude::*;
 
-use crate::interrupted_moves::stall_fill;
+use crate::interrupted_moves::stall_change;
 use crate::rollbacks::start_drill;
 use crate::script::*;
 
@@ -17,7 +18,7 @@ use crate::script::*;
 const DESTINATIONS: [usize; 2] = [2, 3];
 
 /// Finishes the move, signs, and then tries to restore the first backup with the first configuration.
-pub fn restore_with_old_stores(world: &mut World) -> Outcome {
+fn restore_with_old_stores(world: &mut World) -> Outcome {
     world.wait_for_recovery()?;
     assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
     keep_signing(world, 4000)?;
@@ -66,7 +67,7 @@ fn finishes_a_move_after_two_old_stores_refuse_writes() {
 }
 
 #[test]
-fn moves_back_to_stores_that_it_has_retired() {
+fn moves_back_to_stores_that_it_has_left() {
     assert_passes(&create_settings(), |world| {
         for store_set in [2, 0, 1, 0] {
             world.inject_fault(Fault::MoveStores(store_set));
@@ -85,7 +86,7 @@ pub fn start_unfinished_move(world: &mut World) -> Outcome {
     kill(world, vec![follower], 60_000);
     world.run_for(2000)?;
     world.inject_fault(Fault::MoveStores(DESTINATIONS[0]));
-    let is_filled = |world: &World| world.get_counters().contains_key("move.MovingHeads");
+    let is_filled = |world: &World| world.get_counters().contains_key("stores.MovingHeads");
     assert!(world.run_until(3000, is_filled)?, "the destination was not filled");
     keep_signing(world, 500)
 }
@@ -215,7 +216,7 @@ fn restores_during_a_move_without_the_old_stores_only_if_they_are_declared_lost(
 }
 
 #[test]
-fn moves_to_stores_that_a_lost_history_has_retired() {
+fn moves_to_stores_that_a_lost_history_has_left() {
     assert_passes(&create_settings(), |world| {
         for store_set in [2, 0, 2] {
             world.inject_fault(Fault::MoveStores(store_set));
@@ -233,8 +234,7 @@ fn starts_an_epoch_whose_followers_still_have_heads_in_the_old_stores() {
     assert_passes(&Settings { log_retention_len: 0, ..create_settings() }, |world| {
         keep_signing(world, 1500)?;
         take_backup(world)?;
-        // The move retires the old stores, and cannot fill the new ones.
-        stall_fill(world, DESTINATIONS[0], vec![3, 4, 5], 2000)?;
+        stall_change(world, DESTINATIONS[0], "stores.Joint", vec![3, 4, 5], 2000)?;
         world.run_for(900)?;
         drop_frames_in_flight(world)?;
         world.inject_fault(Fault::EraseDisks(world.list_nodes()));
@@ -399,11 +399,11 @@ fn resumed_replica_does_not_repeat_an_answered_move() {
         world.inject_fault(Fault::TakeSnapshot);
         assert!(world.run_until(5000, World::is_move_finished)?);
         move_stores(world, 0)?;
-        let move_count = world.get_counters()["move.Retiring"];
+        let move_count = world.get_counters()["stores.Joint"];
         let nodes = vec![NodeId::Replica(slot)];
         world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 0 });
         world.run_for(5000)?;
-        assert_eq!(world.get_counters()["move.Retiring"], move_count);
+        assert_eq!(world.get_counters()["stores.Joint"], move_count);
         Ok(())
     });
 }
@@ -426,12 +426,13 @@ fn refuses_the_forced_move_of_release_0_4() {
         let options = Appended(MoveOptions { are_stores_lost: true, ..MoveOptions::default() });
         let reply = world.call_coordinator(OperatorRequest::MoveStores { urls, options })?.1;
         assert_refused(reply, "--generation");
-        assert!(!world.get_counters().contains_key("move.Retiring"));
+        assert!(!world.get_counters().contains_key("stores.Joint"));
         Ok(())
     });
 }
 
-/// Store 2 has missed the retirement and store 1 loses it, so only the heads lead to the later set.
+/// Store 2 has missed the change, store 1 loses it and the record of store 0 fails. So only the heads
+/// lead to the later set.
 #[test]
 fn refuses_a_restore_on_old_stores_of_which_one_went_back() {
     let mutant = Mutant::IgnoresLaterGeneration;
@@ -452,6 +453,7 @@ fn refuses_a_restore_on_old_stores_of_which_one_went_back() {
         });
         replace_disks(world, 0, 0)?;
         world.end_faults();
+        world.damage_object(0, ObjectName::Record);
         assert_refused(restore_on_intact_stores(world)?, "moved to other stores");
         Ok(())
     });

@@ -14,7 +14,6 @@ use leafsign_testkit::simulator::{
 use crate::builds::{restart_altered_replica, sign_across_alteration};
 use crate::failover::create_regional_settings;
 use crate::lost_keys::{find_violation_at_any_delay, resume_creation_after_restore};
-use crate::moves::restore_with_old_stores;
 use crate::rollbacks::{sign_after_snapshot, sign_on_both_sides, start_drill};
 use crate::script::*;
 
@@ -295,14 +294,6 @@ fn catches_a_lost_key_that_is_created_again() {
     let violation = find_violation_at_any_delay(resume_creation_after_restore);
     ACTIVE_MUTANT.set(None);
     assert_eq!(violation.map(|violation| violation.property), Some(Property::LeafUniqueness));
-}
-
-#[test]
-fn catches_a_move_that_does_not_retire_the_old_stores() {
-    assert_caught(Mutant::SkipsRetirement, Property::Accounting, create_settings(), |world| {
-        world.inject_fault(Fault::MoveStores(2));
-        restore_with_old_stores(world)
-    });
 }
 
 #[test]

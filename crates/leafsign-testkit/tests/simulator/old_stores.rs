@@ -6,7 +6,7 @@ use leafsign_protocol::Slot;
 use leafsign_protocol::operator::OperatorRequest;
 use leafsign_testkit::simulator::{Build, Fault, MAIN_KEY, NodeId, Settings, World};
 
-use crate::interrupted_moves::stall_fill;
+use crate::interrupted_moves::stall_change;
 use crate::script::*;
 
 /// Outlasts a recovery. The scenarios end it themselves.
@@ -168,7 +168,7 @@ fn refuses_a_restore_on_a_store_that_was_unreachable_during_a_move() {
 #[test]
 fn restore_on_the_abandoned_destination_of_a_move_reuses_no_leaf() {
     assert_passes(&create_settings(), |world| {
-        stall_fill(world, 2, vec![5], OUTAGE_MS)?;
+        stall_change(world, 2, "stores.Joint", vec![5], OUTAGE_MS)?;
         isolate_stores(world, 3..6);
         drop_frames_in_flight(world)?;
         world.inject_fault(Fault::EraseDisks((0..3).map(NodeId::Store).collect()));
@@ -182,7 +182,7 @@ fn restore_on_the_abandoned_destination_of_a_move_reuses_no_leaf() {
 }
 
 #[test]
-fn starts_a_generation_after_a_move_has_stalled_in_its_retirement() {
+fn starts_a_generation_after_a_move_has_stalled_in_its_joint_membership() {
     assert_passes(&create_settings(), |world| {
         // The heads stay writable, and the records are not.
         for index in [1, 2] {
@@ -191,7 +191,7 @@ fn starts_a_generation_after_a_move_has_stalled_in_its_retirement() {
         world.inject_fault(Fault::MoveStores(2));
         world.run_for(2000)?;
         let counters = world.get_counters();
-        assert!(counters.contains_key("move.Retiring") && !counters.contains_key("move.Filling"));
+        assert!(counters.contains_key("stores.Joint") && !counters.contains_key("stores.Final"));
         isolate_stores(world, 0..3);
         restart_in_new_generation(world, 2)
     });

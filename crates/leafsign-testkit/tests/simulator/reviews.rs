@@ -60,7 +60,7 @@ fn counts_no_old_head_after_a_move_to_copies_of_the_stores() {
         // A copied record is refused, since its store could be the original under another URL.
         world.inject_fault(Fault::MoveStores(DESTINATION_SET));
         world.run_for(1000)?;
-        assert!(!world.get_counters().contains_key("move.Retiring"));
+        assert!(!world.get_counters().contains_key("stores.Joint"));
         (3..6).for_each(|index| world.delete_object(NodeId::Store(index), ObjectName::Record));
         world.inject_fault(Fault::MoveStores(DESTINATION_SET));
         world.wait_for_recovery()?;
@@ -80,7 +80,7 @@ fn refuses_to_refill_intact_stores_for_old_disks_during_a_move() {
     assert_passes(&Settings { signer_count: 2, ..create_settings() }, |world| {
         sign_without_second_signer(world)?;
         world.inject_fault(Fault::MoveStores(DESTINATION_SET));
-        let is_filled = |world: &World| world.get_counters().contains_key("move.MovingHeads");
+        let is_filled = |world: &World| world.get_counters().contains_key("stores.MovingHeads");
         assert!(world.run_until(1500, is_filled)?, "the destination was not filled");
         roll_back_all_but_second_signer(world);
         world.configure_stores(DESTINATION_SET);

@@ -49,6 +49,16 @@ impl HeadPlacement {
         Self::from_urls(urls, &status.regions.0)
     }
 
+    /// Adds the heads of `present` in the stores that this placement lacks. A run can return to those
+    /// after an unfinished one.
+    pub fn with_other_stores(mut self, mut present: Self) -> Self {
+        let store_ids =
+            BTreeSet::from_iter(self.heads.iter().map(|it| compute_store_id(&it.store)));
+        present.heads.retain(|head| !store_ids.contains(&compute_store_id(&head.store)));
+        self.heads.append(&mut present.heads);
+        self
+    }
+
     pub(super) fn save(&self, output_directory: &Path) -> anyhow::Result<()> {
         replace_file(&get_path(output_directory), &toml::to_string(self)?, SECRET_MODE)
     }
@@ -72,7 +82,8 @@ impl HeadPlacement {
             }
         }
         store_regions.first_key_value()?;
-        let find_present_store = |slot| find_store(self.heads.iter().find(|it| it.slot == slot)?);
+        let find_present_store =
+            |slot| self.heads.iter().filter(|it| it.slot == slot).find_map(find_store);
 
         let mut stores = vec![None; ledgers.len()];
         for (index, (slot, _)) in ledgers.iter().enumerate() {

@@ -20,7 +20,7 @@ const REFUSES_WRITES: StoreFault =
     StoreFault::Refuses(Method::PUT, StatusCode::FORBIDDEN, "AccessDenied");
 
 #[test]
-fn moves_to_other_stores_under_load_and_retires_the_old_one() {
+fn moves_to_other_stores_under_load_and_refuses_a_restore_on_the_old_one() {
     let stores = Stores::start(3);
     let mut recorded = RecordedCluster::start();
     recorded.copy_all_data("old");
@@ -126,7 +126,7 @@ fn replaces_one_failed_store_of_three() {
 }
 
 #[test]
-fn move_does_not_finish_before_the_old_stores_are_retired() {
+fn move_does_not_finish_without_a_majority_of_the_old_stores() {
     let (stores, directory) = (Stores::start(3), tempfile::tempdir().unwrap());
     let mut recorded = start_with_old_copy(&stores);
     set_spec_stores(&mut recorded, &list_directory_stores(directory.path()));
@@ -137,17 +137,13 @@ fn move_does_not_finish_before_the_old_stores_are_retired() {
     for _ in 0..2 {
         recorded.assert_failure(&format!("{MOVE} --timeout 3"), "run the command again");
     }
-    assert_eq!(recorded.fixture.cluster.get_cluster_status()["stores"][0]["url"], stores.urls[0]);
-    // Only a filled record names the key.
-    let is_filled = |index: usize| {
-        let record = std::fs::read(directory.path().join(format!("{index}/record"))).unwrap();
-        record.windows(4).any(|bytes| bytes == b"\x03key")
-    };
-    assert!(!(0..3).any(is_filled));
+    let count_stores =
+        || recorded.fixture.cluster.get_cluster_status()["stores"].as_array().map(Vec::len);
+    assert_eq!(count_stores(), Some(6));
 
     set_faults(&stores.proxies, StoreFault::None);
     recorded.run_shell(MOVE);
-    assert!((0..3).all(is_filled));
+    assert_eq!(count_stores(), Some(3));
     recorded.assert_nothing_lost();
     assert_restore_refused(&recorded, &stores.urls);
     recorded.run_shell(&format_generation_command(1));
@@ -174,19 +170,16 @@ fn move_continues_after_a_crash_of_every_replica_in_each_step() {
 
     set_faults(&old.proxies[1..], StoreFault::RefusesRecordWrites);
     let command = cluster.spawn_command(MOVE.split(' ').skip(1));
-    wait_for_head("the retirement starts", &|head| head.destination_urls.is_some());
+    wait_for_head("the joint membership is logged", &|head| head.destination_urls.is_some());
     drop(command);
     crash_replicas();
 
-    set_faults(&new.proxies, REFUSES_WRITES);
-    set_faults(&old.proxies, StoreFault::None);
-    wait_until("the ledger fills the new stores", || {
-        (cluster.get_cluster_status()["stores"][0]["url"] == new.urls[0]).then_some(())
-    });
+    // The new stores may have the joint membership already, but not the final one.
+    set_faults(&new.proxies[1..], REFUSES_WRITES);
     crash_replicas();
+    set_faults(&old.proxies, StoreFault::None);
 
     // No head moves while most new stores lack the record.
-    set_faults(&new.proxies[..1], StoreFault::None);
     recorded.assert_failure(&format!("{MOVE} --timeout 10"), "run the command again");
     let heads = cluster.get_statuses().into_iter().map(|status| status.unwrap().head.0.unwrap());
     assert_eq!(Vec::from_iter(heads.map(|head| head.url)), old.urls);
@@ -204,7 +197,37 @@ fn move_continues_after_a_crash_of_every_replica_in_each_step() {
 }
 
 #[test]
-fn moves_back_to_retired_stores_and_refuses_those_of_another_cluster() {
+fn returns_to_the_old_stores_if_the_destination_fails_during_a_move() {
+    let (old, new) = (Stores::start(3), Stores::start(3));
+    let mut recorded = old.start_cluster();
+    let epoch = recorded.get_epoch();
+    set_spec_stores(&mut recorded, &new.urls);
+    set_faults(&old.proxies[1..], StoreFault::RefusesRecordWrites);
+    let cluster = &recorded.fixture.cluster;
+    let command = cluster.spawn_command(MOVE.split(' ').skip(1));
+    wait_until("the joint membership is logged", || {
+        cluster.get_statuses().into_iter().find_map(|status| status?.head.0?.destination_urls)
+    });
+    drop(command);
+    // A new leader counts no earlier acknowledgement.
+    set_faults(&new.proxies, StoreFault::Unreachable);
+    cluster.ledgers.iter().for_each(Node::kill);
+    set_faults(&old.proxies, StoreFault::None);
+    cluster.ledgers.iter().for_each(Node::start);
+    wait_until("every replica votes", || {
+        let mut statuses = cluster.get_statuses().into_iter();
+        statuses.all(|it| it.is_some_and(|it| it.voting_replicas.len() == 3)).then_some(())
+    });
+
+    set_spec_stores(&mut recorded, &old.urls);
+    recorded.run_shell("leafsign cluster apply spec.toml");
+    // Its answer waits for a write of the records.
+    recorded.fixture.run_json("key create second --params h5w8");
+    recorded.assert_resumed(epoch);
+}
+
+#[test]
+fn moves_back_to_former_stores_and_refuses_those_of_another_cluster() {
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let mut recorded = RecordedCluster::start_with_directories(directories[0].path());
     recorded.copy_all_data("old");
@@ -291,8 +314,9 @@ fn generation_follows_an_unfinished_move() {
     let command = cluster.spawn_command(MOVE.split(' ').skip(1));
     let find_last_index = || {
         let status = cluster.get_statuses().swap_remove(0)?;
-        let is_filled = status.stores[2].url == cluster.reservation_stores[2]
-            && status.stores.iter().all(|store| store.state == StoreState::Current);
+        let is_filled =
+            status.stores.iter().map(|store| &store.url).eq(&cluster.reservation_stores)
+                && status.stores.iter().all(|store| store.state == StoreState::Current);
         is_filled.then_some(status.applied?.position.index)
     };
     let filled_index = wait_until("the new stores hold the record", find_last_index);
@@ -446,10 +470,10 @@ fn assert_old_stores_reuse_no_leaf(recorded: &mut RecordedCluster, old_urls: &[S
     assert_eq!(recorded.get_epoch().get_generation(), 0);
 }
 
-/// Asserts that the copies `old` cannot sign in generation 0 with the stores `retired_urls`.
+/// Asserts that the copies `old` cannot sign in generation 0 with the stores `former_urls`.
 #[track_caller]
-fn assert_restore_refused(recorded: &RecordedCluster, retired_urls: &[String]) {
-    restore_with_stores(recorded, retired_urls);
+fn assert_restore_refused(recorded: &RecordedCluster, former_urls: &[String]) {
+    restore_with_stores(recorded, former_urls);
     recorded.assert_rolled_back();
     for command in
         ["recover --restored --yes", "recover --restored --yes --stores-intact --take-over"]

@@ -171,7 +171,8 @@ fn leaves_the_objects_of_another_cluster_and_of_a_later_epoch() {
     for (origin, owner) in [(create_epoch(2), ORIGIN), (ORIGIN, later_epoch)] {
         let mut harness = Harness::new();
         let store_id = compute_store_id("named");
-        let record = Record { origin, owner, store_id, ..Record::default() };
+        let format = RecordFormat::from_cluster_version(3);
+        let record = Record { origin, owner, store_id, format, ..Record::default() };
         let vote = Ballot { term: Term { epoch: owner, number: 0 }, ..VOTE };
         harness.put(ObjectName::Record, "named", Content::Record(record.into()));
         let head = Head { origin, vote, ..create_head("named") };

@@ -2,6 +2,7 @@
 
 use super::entry::EntryBuilder;
 use super::leases::Leases;
+use crate::migration::unfinished_move::is_between_sets;
 use crate::state::{Decision, KeyIndex};
 
 /// Each check looks at this fraction of the keys' leases.
@@ -48,11 +49,13 @@ pub fn remove_expired_tokens(entry: &mut EntryBuilder) {
 }
 
 /// Raises the cluster's version to one that every slot supports. It waits for each former store to be
-/// fenced, since a restore on one would reuse leaves of generation 0.
+/// fenced, since a restore on one would reuse leaves of generation 0, and for the records of an earlier
+/// release's move.
 pub fn raise_version(entry: &mut EntryBuilder, cluster_version: u32) {
     let state = entry.get_state();
     if cluster_version > state.header.cluster_version
         && state.stores.commands.unretired_urls.is_empty()
+        && !state.stores.placement.as_deref().is_some_and(is_between_sets)
     {
         tracing::info!(cluster_version, "raising the cluster's version");
         entry.decide(Decision::RaiseVersion { cluster_version });

@@ -1,9 +1,10 @@
 //! Raises the ceilings in the stores ahead of demand (S1, S2).
 //!
 //! One write of the record is in progress at a time, and only if something has changed. Once a
-//! majority of the stores holds it, an `Accept` raises the ceilings in the log.
+//! quorum of the stores holds it, an `Accept` raises the ceilings in the log.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use leafsign_protocol::{SlotSet, TeamId};
 
@@ -12,8 +13,9 @@ use super::certification::Certification;
 use super::controls::ControlRecording;
 use super::entry::EntryBuilder;
 use super::sector_placement::{SectorPlacement, accept_sectors};
+use crate::migration::unfinished_move::{find_successor_urls, is_between_sets};
 use crate::reservations::{
-    CreationRule, MoveStep, Record, RecordFormat, RecordWrite, RecordedKey, StorePlacement,
+    Record, RecordFormat, RecordSet, RecordWrite, RecordedKey, StorePlacement,
 };
 use crate::state::{Answer, CeilingId, Decision, Key, KeyIndex, LedgerState, Origin, SectorState};
 use crate::work::AppliedSummary;
@@ -28,8 +30,9 @@ pub(super) struct Reserving {
     /// The latest write. It goes on for the slower stores after its acceptance.
     write: Option<Write>,
     is_write_due: bool,
-    /// The replicas in the latest accepted write.
+    /// The replicas in the latest accepted write, and the number of its membership.
     recorded_slots: Option<SlotSet>,
+    recorded_set_number: Option<u64>,
     /// The stores' next sequence at this leader's first write.
     first_sequence: Option<u64>,
     /// The keys and the ceilings of the latest write.
@@ -53,7 +56,9 @@ pub(super) struct Reserving {
 #[derive(Clone, Debug)]
 struct Write {
     record_write: RecordWrite,
-    placement: Option<StorePlacement>,
+    placement: Arc<StorePlacement>,
+    /// False in format 2. A change needs a quorum of records that name their members.
+    has_membership: bool,
     /// `None` once it is accepted.
     effects: Option<WriteEffects>,
 }
@@ -78,6 +83,7 @@ impl Reserving {
             write: None,
             is_write_due: true,
             recorded_slots: None,
+            recorded_set_number: None,
             first_sequence: None,
             record,
             sector_placement: SectorPlacement::default(),
@@ -123,13 +129,18 @@ impl Reserving {
         self.recorded_slots
     }
 
+    /// Returns whether a quorum has accepted a write of this leader with the membership of `placement`.
+    pub fn is_membership_accepted(&self, placement: &StorePlacement) -> bool {
+        self.recorded_set_number == Some(placement.set_number)
+    }
+
     /// Returns whether every store holds the latest write.
     pub fn is_complete(&self) -> bool {
         self.write.as_ref().is_some_and(|write| write.record_write.is_complete())
     }
 
     /// Gives up the write in progress; the next one takes its effects over.
-    pub fn restart_write(&mut self) {
+    fn restart_write(&mut self) {
         if let Some(effects) = self.write.take().and_then(|write| write.effects) {
             self.active_keys.extend(effects.ceilings.into_keys());
             self.answers.extend(effects.answers);
@@ -144,11 +155,13 @@ impl Reserving {
         entry: &mut EntryBuilder,
         certification: &mut Certification,
         context: &mut Context<'_>,
-        refill_rule: CreationRule,
     ) -> bool {
         let (now, summary) = (entry.get_now().monotonic, context.summary);
-        let write = self.write.as_ref();
-        if write.is_some_and(|write| write.placement.as_ref() != summary.placement.as_deref()) {
+        let Some(placement) = &summary.placement else { return false };
+        let has_membership = summary.header.has_version_5();
+        if self.write.as_ref().is_some_and(|write| {
+            (&write.placement, write.has_membership) != (placement, has_membership)
+        }) {
             self.restart_write();
         }
         let next_index = context.raft.get_log().get_next_index();
@@ -157,9 +170,9 @@ impl Reserving {
             self.is_write_due = true;
         }
         if self.is_write_due(entry.get_state(), summary) {
-            self.start_write(entry.get_state(), refill_rule, context);
+            self.start_write(entry.get_state(), placement, context);
         }
-        let Some(Write { record_write, effects, placement }) = &mut self.write else {
+        let Some(Write { record_write, effects, .. }) = &mut self.write else {
             return false;
         };
         let objects = context.stores.get_objects();
@@ -167,7 +180,8 @@ impl Reserving {
         let Some(effects) = effects.take_if(|_| record_write.is_accepted()) else {
             return false;
         };
-        self.recorded_slots = placement.as_ref().map(|placement| placement.layout.get_slots());
+        self.recorded_slots = Some(placement.layout.get_slots());
+        self.recorded_set_number = has_membership.then_some(placement.set_number);
         self.control_recording.retire_recorded_keys(entry);
         Self::accept_write(entry, certification, context, effects);
         true
@@ -247,13 +261,10 @@ impl Reserving {
     fn start_write(
         &mut self,
         state: &LedgerState,
-        refill_rule: CreationRule,
+        placement: &Arc<StorePlacement>,
         context: &mut Context<'_>,
     ) {
         let (summary, header) = (context.summary, state.header);
-        let placement = summary.placement.as_deref();
-        let pending_move = placement.and_then(|placement| placement.pending_move.as_ref());
-        let step = pending_move.map(|pending_move| pending_move.step);
         let answers = std::mem::take(&mut self.answers);
         let mut effects = WriteEffects { answers, ..WriteEffects::default() };
         self.add_new_keys(state);
@@ -263,44 +274,34 @@ impl Reserving {
             self.record.merge_keys(controls);
         }
         effects.placed_keys = std::mem::take(&mut self.placed_keys);
-        // Between the two sets of stores, no ceiling rises.
-        if matches!(step, None | Some(MoveStep::MovingHeads)) {
+        if !is_between_sets(placement) {
             effects.ceilings = self.raise_recorded_ceilings(state, summary);
         }
         let record = Record {
             origin: header.origin.expect("an epoch is committed"),
             owner: header.epoch,
             lost_epoch: header.stores_lost_epoch,
-            set_number: placement.map_or(0, |placement| placement.set_number),
-            successor_urls: pending_move
-                .filter(|_| step == Some(MoveStep::Retiring))
-                .map(|pending_move| pending_move.destination.record_urls.clone()),
-            retired_urls: placement
-                .filter(|_| step == Some(MoveStep::Retiring) && summary.header.has_version_5())
-                .map(|it| it.layout.record_urls.clone())
-                .unwrap_or_default(),
-            head_urls: placement.map(|it| it.layout.head_urls.clone()).unwrap_or_default(),
+            successor_urls: find_successor_urls(placement),
+            head_urls: placement.layout.head_urls.clone(),
             replicas_epoch: summary.find_replicas().map(|it| it.epoch).unwrap_or_default(),
             format: RecordFormat::from_cluster_version(summary.header.cluster_version),
             lost_mark: state.recovery.lost_mark,
             ..self.record.clone()
         };
         let next_sequence = context.stores.get_objects().get_next_sequence();
-        let creation_rule = match step {
-            // A store of both sets has no placeholder.
-            Some(MoveStep::Filling) => CreationRule::AfterOtherStores(next_sequence),
-            _ => refill_rule,
-        };
         let min_sequence = *self.first_sequence.get_or_insert(next_sequence);
-        let record_write = RecordWrite::new(
-            context.stores.get_records().clone(),
-            record,
-            creation_rule,
-            min_sequence,
+        let set = RecordSet::new(
+            placement.get_membership(header.epoch),
+            &context.config.reservation_stores,
         );
+        let record_write = RecordWrite::new(set, record, min_sequence);
         self.is_write_due = false;
-        self.write =
-            Some(Write { record_write, placement: placement.cloned(), effects: Some(effects) });
+        self.write = Some(Write {
+            record_write,
+            placement: placement.clone(),
+            has_membership: summary.header.has_version_5(),
+            effects: Some(effects),
+        });
     }
 
     fn add_new_keys(&mut self, state: &LedgerState) {

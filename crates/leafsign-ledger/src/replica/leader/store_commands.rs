@@ -1,23 +1,20 @@
-//! The operator's commands on the stores: a refill, and a move to other stores (S9).
-//!
-//! A move is a state machine in the log, so any leader continues it. See [`MoveStep`].
-
-mod move_destination;
+//! The operator's commands on the stores. A move and a refill enrol stores, and then log one
+//! [`StoreChange`](crate::reservations::StoreChange), which any leader continues (S9, S12).
 
 use std::time::Duration;
 
-use leafsign_protocol::{Slot, is_mutant};
+use leafsign_protocol::Slot;
 
-use self::move_destination::prepare_destination;
 use super::Context;
 use super::certification::Certification;
 use super::entry::EntryBuilder;
 use super::replica_commands::find_move_conflict;
 use super::reserving::Reserving;
 use crate::migration::former_stores::{FenceContext, FormerStores};
+use crate::migration::unfinished_move;
 use crate::reservations::{
-    CreationRule, MoveStep, RecordSet, StoreCommandState, StoreLayout, StoreMove, StorePlacement,
-    compute_store_id, compute_store_ids,
+    Enrolment, EnrolmentError, MoveStep, Record, StoreCommandState, StoreLayout, StoreMove,
+    StorePlacement, compute_store_id, compute_store_ids,
 };
 use crate::state::{Answer, Decision, LedgerState, Origin};
 use crate::timing::OPERATOR_TIMEOUT;
@@ -36,7 +33,6 @@ const NO_RECORD_MAJORITY: &str = "a majority of the current stores must answer w
 pub(super) struct StoreCommands {
     running: Option<StoreCommand>,
     former_stores: FormerStores,
-    needs_new_write: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -45,17 +41,9 @@ struct StoreCommand {
     deadline: Duration,
     /// It relies only on observations from this sequence on.
     read_sequence: u64,
-    kind: CommandKind,
-}
-
-#[derive(Clone, Debug)]
-enum CommandKind {
-    Refill,
-    /// The move starts once every store of the destination has a record or a placeholder.
-    Move {
-        destination: StoreLayout,
-        records: RecordSet,
-    },
+    /// `None` for a refill, which keeps the layout.
+    destination: Option<StoreLayout>,
+    is_enrolled: bool,
 }
 
 impl StoreCommands {
@@ -67,73 +55,30 @@ impl StoreCommands {
         origin: Origin,
         destination: Option<StoreLayout>,
     ) {
-        match destination {
-            Some(destination) => self.request_move(entry, context, origin, destination),
-            None => self.request_refill(entry, context, origin),
-        }
-    }
-
-    /// Continues the write of the record, and then the change and the command that wait for it.
-    pub fn advance_records(
-        &mut self,
-        entry: &mut EntryBuilder,
-        reserving: &mut Reserving,
-        certification: &mut Certification,
-        context: &mut Context<'_>,
-    ) {
-        if std::mem::take(&mut self.needs_new_write) {
-            reserving.restart_write();
-        }
-        if reserving.advance_write(entry, certification, context, self.get_refill_rule()) {
-            finish_record_step(entry, context.summary);
-        }
-        self.advance_command(entry, reserving, context);
-        record_changed_urls(entry, context);
-    }
-
-    fn request_refill(
-        &mut self,
-        entry: &mut EntryBuilder,
-        context: &mut Context<'_>,
-        origin: Origin,
-    ) {
-        if !entry.get_state().header.has_version_5() {
-            return refuse_command(entry, origin, UNFINISHED_UPGRADE);
-        }
-        if !context.stores.has_valid_majority() {
-            return refuse_command(entry, origin, NO_RECORD_MAJORITY);
-        }
-        self.start_command(entry, context, origin, CommandKind::Refill);
-        self.needs_new_write = true;
-    }
-
-    pub fn request_move(
-        &mut self,
-        entry: &mut EntryBuilder,
-        context: &mut Context<'_>,
-        origin: Origin,
-        destination: StoreLayout,
-    ) {
         let state = entry.get_state();
         let placement = state.stores.placement.clone().expect("an epoch has placed the stores");
-        if let Some(cause) = find_move_conflict(state, context, &destination) {
-            return refuse_command(entry, origin, &cause);
-        }
-        if placement.get_final_layout().is_equivalent(&destination) {
-            return answer_command(entry, origin, Ok(()));
+        if let Some(destination) = &destination {
+            if let Some(cause) = find_move_conflict(state, context, destination) {
+                return refuse_command(entry, origin, &cause);
+            }
+            if placement.get_final_layout().is_equivalent(destination) {
+                return answer_command(entry, origin, Ok(()));
+            }
         }
         if !state.header.has_version_5() {
             return refuse_command(entry, origin, UNFINISHED_UPGRADE);
         }
-        if !state.stores.commands.unretired_urls.is_empty() {
+        if destination.is_some() && !state.stores.commands.unretired_urls.is_empty() {
             let cause = "a former store is not fenced yet; `leafsign cluster status` lists it";
             return refuse_command(entry, origin, cause);
         }
-        if placement.find_head_layout().is_none() || !context.stores.has_valid_majority() {
+        if !context.stores.has_valid_quorum(&placement.get_source_membership(state.header.epoch)) {
             return refuse_command(entry, origin, NO_RECORD_MAJORITY);
         }
-        let records = RecordSet::new(&destination.record_urls);
-        self.start_command(entry, context, origin, CommandKind::Move { destination, records });
+        let read_sequence = context.stores.get_objects().get_next_sequence();
+        let deadline = entry.get_now().monotonic + OPERATOR_TIMEOUT;
+        self.running =
+            Some(StoreCommand { origin, deadline, read_sequence, destination, is_enrolled: false });
     }
 
     /// Removes the store at `url` from the former ones, on the operator's assertion.
@@ -148,33 +93,44 @@ impl StoreCommands {
         answer_command(entry, origin, Ok(()));
     }
 
-    pub fn get_refill_rule(&self) -> CreationRule {
-        match self.running {
-            Some(StoreCommand { kind: CommandKind::Refill, read_sequence, .. }) => {
-                CreationRule::AfterOtherStores(read_sequence)
-            }
-            _ => CreationRule::Never,
-        }
-    }
-
-    pub fn advance_command(
+    /// Continues the write of the record, and then the change and the command that wait for it.
+    pub fn advance_records(
         &mut self,
         entry: &mut EntryBuilder,
         reserving: &mut Reserving,
+        certification: &mut Certification,
         context: &mut Context<'_>,
     ) {
-        let Some(command) = self.running.take() else { return };
-        let result = match &command.kind {
-            _ if entry.get_now().monotonic > command.deadline => return reserving.restart_write(),
-            CommandKind::Refill => reserving.is_complete().then_some(Ok(())),
-            CommandKind::Move { destination, records } => {
-                let result = prepare_destination(entry, context, records, command.read_sequence);
-                result.map(|result| result.and_then(|()| start_move(entry, context, destination)))
-            }
+        if reserving.advance_write(entry, certification, context) {
+            finish_record_step(entry, context.summary);
+        }
+        self.advance_command(entry, reserving, context);
+        record_changed_urls(entry, context);
+    }
+
+    /// A move is answered once it is logged. A refill is answered once every store holds the record,
+    /// since until then the loss of another store can leave no quorum.
+    fn advance_command(
+        &mut self,
+        entry: &mut EntryBuilder,
+        reserving: &Reserving,
+        context: &mut Context<'_>,
+    ) {
+        self.running.take_if(|command| entry.get_now().monotonic > command.deadline);
+        let Some(command) = &mut self.running else { return };
+        let Some(placement) = find_applied_placement(entry.get_state(), context.summary) else {
+            return;
         };
-        match result {
-            Some(result) => answer_command(entry, command.origin, result),
-            None => self.running = Some(command),
+        let result = if command.is_enrolled {
+            (placement.change.is_none() && reserving.is_complete()).then_some(Ok(()))
+        } else if placement.can_start_change(reserving.is_membership_accepted(placement)) {
+            command.start_change(entry, context, placement).transpose()
+        } else {
+            None
+        };
+        if let Some(result) = result {
+            answer_command(entry, command.origin, result);
+            self.running = None;
         }
     }
 
@@ -200,26 +156,66 @@ impl StoreCommands {
         let urls = self.former_stores.advance_fences(now, objects, applied);
         update_state(entry, |state| state.unretired_urls = urls);
     }
+}
 
-    fn start_command(
+impl StoreCommand {
+    /// Enrols the stores, and then logs the joint membership. Returns `Some` if that ends the command.
+    fn start_change(
         &mut self,
-        entry: &EntryBuilder,
+        entry: &mut EntryBuilder,
         context: &mut Context<'_>,
-        origin: Origin,
-        kind: CommandKind,
-    ) {
-        let read_sequence = context.stores.get_objects().get_next_sequence();
-        let deadline = entry.get_now().monotonic + OPERATOR_TIMEOUT;
-        self.running = Some(StoreCommand { origin, deadline, read_sequence, kind });
+        placement: &StorePlacement,
+    ) -> Result<Option<()>, String> {
+        let (now, header) = (entry.get_now(), entry.get_state().header);
+        let membership = placement.get_membership(header.epoch);
+        let enrolment = Enrolment {
+            urls: &self.destination.as_ref().unwrap_or(&placement.layout).record_urls,
+            // A move has its own credentials.
+            configured_urls: if self.destination.is_some() {
+                &[]
+            } else {
+                &context.config.reservation_stores
+            },
+            membership: &membership,
+            template: &Record {
+                origin: header.origin.expect("an epoch is committed"),
+                owner: header.epoch,
+                lost_epoch: header.stores_lost_epoch,
+                head_urls: placement.layout.head_urls.clone(),
+                ..Record::default()
+            },
+            keeps_failing_members: self.destination.is_none(),
+            min_sequence: self.read_sequence,
+        };
+        let (slot, objects) = (context.config.slot, context.stores.get_objects());
+        let entropy = now.derive_nonce(objects.get_next_sequence());
+        let stores = enrolment.enrol_stores(now.monotonic, objects, entropy).map_err(
+            |EnrolmentError { url, cause }| {
+                let action = if self.destination.is_some() { "moved" } else { "refilled" };
+                format!("nothing was {action}, because {slot} cannot use {url}: {cause}")
+            },
+        )?;
+        let Some(stores) = stores else { return Ok(None) };
+        self.is_enrolled = true;
+        let Some(destination) = self.destination.clone() else {
+            if stores != membership.stores {
+                entry.place_stores(placement.start_change(&stores));
+            }
+            return Ok(None);
+        };
+        find_move_conflict(entry.get_state(), context, &destination).map_or(Ok(()), Err)?;
+        let pending_move = Some(StoreMove { destination, step: MoveStep::MovingHeads });
+        entry.place_stores(StorePlacement { pending_move, ..placement.start_change(&stores) });
+        Ok(Some(()))
     }
 }
 
 /// Logs each configured URL that differs from the logged URL of the same store, once it has returned
 /// a valid record. After a move, a replica whose configuration lacks that store has only the logged URL.
-pub fn record_changed_urls(entry: &mut EntryBuilder, context: &Context<'_>) {
+fn record_changed_urls(entry: &mut EntryBuilder, context: &Context<'_>) {
     let state = entry.get_state();
     let Some(placement) = state.stores.placement.as_deref() else { return };
-    if placement.pending_move.is_some() {
+    if placement.is_changing() {
         return;
     }
     let changed_stores =
@@ -244,31 +240,28 @@ pub fn record_moved_heads(
     summary: &AppliedSummary,
     settled_slots: &[Slot],
 ) {
-    let Some((mut placement, StoreMove { destination, step: MoveStep::MovingHeads })) =
-        find_applied_move(entry.get_state(), summary)
-    else {
-        return;
-    };
+    let placement = find_applied_placement(entry.get_state(), summary);
+    let Some(placement) = placement.filter(|it| it.pending_move.is_some()) else { return };
+    let Some(destination) = placement.find_head_layout() else { return };
     let moved_slot = placement.list_unmoved_slots().find(|slot| settled_slots.contains(slot));
     if settled_slots.len() == destination.get_slots().len() {
-        entry.place_stores(StorePlacement { layout: destination, pending_move: None, ..placement });
+        entry.place_stores(StorePlacement {
+            layout: destination.clone(),
+            pending_move: None,
+            ..placement.clone()
+        });
     } else if let Some(index) = moved_slot.map(|slot| usize::from(slot.0)) {
+        let mut placement = placement.clone();
         placement.layout.head_urls[index].clone_from(&destination.head_urls[index]);
         entry.place_stores(placement);
     }
 }
 
-/// Ends the step of a move that the accepted write of the record has carried out.
-pub fn finish_record_step(entry: &mut EntryBuilder, summary: &AppliedSummary) {
-    match find_applied_move(entry.get_state(), summary) {
-        Some((placement, StoreMove { destination, step: MoveStep::Retiring })) => {
-            start_filling(entry, placement, destination)
-        }
-        Some((placement, StoreMove { destination, step: MoveStep::Filling })) => {
-            let pending_move = Some(StoreMove { destination, step: MoveStep::MovingHeads });
-            entry.place_stores(StorePlacement { pending_move, ..placement });
-        }
-        _ => {}
+/// Logs the step that follows the applied one, whose write of the record has just been accepted.
+fn finish_record_step(entry: &mut EntryBuilder, summary: &AppliedSummary) {
+    let Some(placement) = find_applied_placement(entry.get_state(), summary) else { return };
+    if let Some(next) = placement.find_next_step().or(unfinished_move::find_next_step(placement)) {
+        entry.place_stores(next);
     }
 }
 
@@ -296,39 +289,10 @@ fn update_state(entry: &mut EntryBuilder, update: impl FnOnce(&mut StoreCommandS
     }
 }
 
-fn start_move(
-    entry: &mut EntryBuilder,
-    context: &Context<'_>,
-    destination: &StoreLayout,
-) -> Result<(), String> {
-    find_move_conflict(entry.get_state(), context, destination).map_or(Ok(()), Err)?;
-    let placement = entry.get_state().stores.placement.as_deref().cloned().unwrap_or_default();
-    if is_mutant!(SkipsRetirement) {
-        start_filling(entry, placement, destination.clone());
-        return Ok(());
-    }
-    let pending_move = StoreMove { destination: destination.clone(), step: MoveStep::Retiring };
-    entry.place_stores(StorePlacement { pending_move: Some(pending_move), ..placement });
-    Ok(())
-}
-
-fn start_filling(
-    entry: &mut EntryBuilder,
-    mut placement: StorePlacement,
-    destination: StoreLayout,
-) {
-    placement.layout.record_urls.clone_from(&destination.record_urls);
-    placement.set_number += 1;
-    placement.pending_move = Some(StoreMove { destination, step: MoveStep::Filling });
-    entry.place_stores(placement);
-}
-
 /// Returns `None` while a change of the placement is not applied yet.
-fn find_applied_move(
+fn find_applied_placement<'a>(
     state: &LedgerState,
-    summary: &AppliedSummary,
-) -> Option<(StorePlacement, StoreMove)> {
-    let placement = summary.placement.as_deref()?;
-    let pending_move = placement.pending_move.clone()?;
-    (summary.placement == state.stores.placement).then(|| (placement.clone(), pending_move))
+    summary: &'a AppliedSummary,
+) -> Option<&'a StorePlacement> {
+    summary.placement.as_deref().filter(|_| summary.placement == state.stores.placement)
 }

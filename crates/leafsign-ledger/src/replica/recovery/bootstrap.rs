@@ -32,7 +32,7 @@ fn check_cluster_is_empty(
     match used_records.map(|record| record.origin).chain(used_heads.map(|head| head.origin)).next()
     {
         Some(origin) => Err(RecoveryError::StoreHasRecord(origin)),
-        None if stores.records.len() + stores.empty_count < stores.store_count
+        None if stores.records.len() + stores.empty_ids.len() < stores.store_count
             || stores.heads.len() < nodes.slots.len() =>
         {
             Err(RecoveryError::NeedsAllStores)

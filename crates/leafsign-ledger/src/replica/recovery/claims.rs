@@ -9,12 +9,13 @@ use std::time::Duration;
 use leafsign_protocol::{Ballot, Epoch, ReplicaId, Slot, Term};
 
 use super::head_claim::SlotHeads;
-use super::inheritance::{Inheritance, replace_earlier_record};
+use super::record_search::{FoundRecords, RecordSearch, shows_later_stores};
 use super::report::{StoresReport, classify_for_claim};
 use crate::consensus::is_majority;
+use crate::migration::interrupted_fill::{Inheritance, replace_earlier_record};
 use crate::reservations::{
     Content, Head, HeadSearch, ObjectAddress, Objects, Record, RecordSet, RecordState, StoreLayout,
-    compute_store_id, resolve_url,
+    StoreMembership, compute_store_id, resolve_url,
 };
 
 /// The configured stores, as a cold start reads and writes them.
@@ -25,7 +26,7 @@ pub struct ClaimedStores {
     heads: BTreeMap<Slot, ObjectAddress>,
     /// By store ID, what the latest claim of its record replaces.
     replaced: BTreeMap<u64, Content>,
-    /// Whether a slot is unavailable while the previous store of its head fails.
+    /// Whether it needs the other set of a joint membership, and the previous store of each head.
     pub needs_previous_stores: bool,
 }
 
@@ -35,6 +36,8 @@ pub struct Claim {
     pub vote: Ballot,
     /// Its keys are merged into each record, and its other fields replace the record's.
     pub record: Record,
+    /// Only its members are claimed, and none whose record has a later one (S13).
+    pub membership: StoreMembership,
     /// See [`StoresReport::inherited_record`].
     pub inherited_record: Option<Record>,
     /// Whether a store without a record gets one.
@@ -80,7 +83,7 @@ impl ClaimedStores {
         let slots = layout.get_slots().iter();
         Self {
             urls: layout.record_urls.clone(),
-            records: RecordSet::new(&layout.record_urls),
+            records: RecordSet::from_urls(&layout.record_urls),
             heads: slots.map(|slot| (slot, layout.get_head_address(slot))).collect(),
             replaced: BTreeMap::new(),
             needs_previous_stores: false,
@@ -96,11 +99,11 @@ impl ClaimedStores {
         max_age: Duration,
     ) -> bool {
         let mut is_read = true;
+        let found = self.find_records(objects, None, min_sequence).0;
         let slot_heads = self.locate_heads(objects, None, min_sequence);
         let head_records = slot_heads.iter().flat_map(|heads| self.list_head_records(heads));
-        let records = self.records.list_stores().map(|(_, address)| address);
         let previous_records = self.list_previous_records(objects);
-        for address in records.chain(head_records).chain(&previous_records) {
+        for address in found.addresses.values().chain(head_records).chain(&previous_records) {
             let object = objects.refresh_object(now, address, min_sequence, max_age);
             is_read &=
                 object.find_content_since(min_sequence).is_some() || object.get_error().is_some();
@@ -123,35 +126,32 @@ impl ClaimedStores {
         let find_content = |address: &ObjectAddress| {
             objects.find_object(address)?.find_content_since(min_sequence)
         };
-        let inheritance = self.create_inheritance(origin, find_content).filter(|_| claim.is_none());
-        let inherited_record = inheritance.and_then(|inheritance| inheritance.find_record());
-        let records =
-            Vec::from_iter(self.records.list_stores().filter_map(|(store_id, address)| {
-                let content = find_content(address)?;
-                let content = match claim {
-                    Some(claim) if is_claimed(content, claim) => {
-                        self.replaced.get(&store_id)?.clone()
-                    }
-                    Some(_) => return None,
-                    None => replace_earlier_record(store_id, content, inherited_record.as_ref()),
-                };
-                Some((store_id, content))
-            }));
+        let (found, inherited_record) = self.find_records(objects, origin, min_sequence);
+        let mut report = match claim {
+            Some(claim) => self.describe_claimed_records(origin, claim, find_content),
+            None => StoresReport {
+                inherited_record,
+                ..StoresReport::new(&self.records, origin, found.membership, &found.contents)
+            },
+        };
         let previous_records = self.list_previous_records(objects);
         let slot_heads = self.locate_heads(objects, origin, min_sequence);
         let head_records = slot_heads.iter().flat_map(|heads| self.list_head_records(heads));
-        let addresses = self.records.list_stores().map(|(_, address)| address).chain(head_records);
-        let own_records =
-            addresses.chain(&previous_records).filter_map(|address| match find_content(address)? {
-                Content::Record(record)
-                    if Some(record.origin) == origin
-                        && record.store_id == compute_store_id(&address.url) =>
-                {
-                    Some(record)
-                }
-                _ => None,
-            });
-        let latest_record = own_records.max_by_key(|record| record.set_number).cloned();
+        let addresses = found.addresses.values().chain(head_records).chain(&previous_records);
+        let own_records = addresses.filter_map(|address| match find_content(address)? {
+            Content::Record(record)
+                if Some(record.origin) == origin
+                    && record.store_id == compute_store_id(&address.url) =>
+            {
+                Some(record)
+            }
+            _ => None,
+        });
+        let later_records = own_records.filter(|record| match &report.membership {
+            Some(membership) => shows_later_stores(record, membership),
+            None => record.membership.is_some(),
+        });
+        report.later_record = later_records.max_by_key(|record| record.get_revision()).cloned();
         // A head outside the configured stores counts only with the record beside it.
         let heads = slot_heads.iter().filter(|heads| {
             self.list_head_records(heads).all(|address| find_content(address).is_some())
@@ -159,16 +159,7 @@ impl ClaimedStores {
         let heads = heads.filter_map(|heads| heads.find_head()).filter(|head| {
             claim.is_none_or(|claim| head.is_some_and(|head| head.vote == claim.vote))
         });
-        let report =
-            StoresReport::new(&self.records, origin, records.iter().map(|(id, it)| (*id, it)));
-        let set_number = claim.map(|claim| claim.record.set_number).or(report.set_number);
-        StoresReport {
-            heads: heads.collect(),
-            set_number,
-            latest_record,
-            inherited_record,
-            ..report
-        }
+        StoresReport { heads: heads.collect(), ..report }
     }
 
     /// Returns the ballot under which `slot` leads `epoch`. If its head cannot be read or written, the
@@ -208,7 +199,7 @@ impl ClaimedStores {
             let state = ClaimState::new(objects, address, claim);
             states.push(ClaimState { is_failing: is_failing(objects, &heads), ..state });
         }
-        measure_progress(&states, claim)
+        measure_progress(&states, claim, is_majority(count_claimed(&states), states.len()))
     }
 
     pub fn claim_records(
@@ -218,8 +209,9 @@ impl ClaimedStores {
         claim: &Claim,
     ) -> ClaimProgress {
         let (value, is_bootstrap) = (&claim.record, claim.record.origin == claim.get_epoch());
-        let mut addresses = Vec::new();
-        for (store_id, address) in self.records.list_stores() {
+        let (set, mut addresses) =
+            (RecordSet::new(claim.membership.clone(), &self.urls), Vec::new());
+        for (store_id, address) in set.list_stores() {
             let object = objects.refresh_object(now, address, 0, Duration::MAX);
             let Some(content) = object.find_content_since(0) else {
                 addresses.push(Some(address));
@@ -228,8 +220,7 @@ impl ClaimedStores {
             let content =
                 replace_earlier_record(store_id, content, claim.inherited_record.as_ref());
             let origin = Some(value.origin).filter(|_| !is_bootstrap);
-            let state =
-                classify_for_claim(&self.records, store_id, &content, origin, value.set_number);
+            let state = classify_for_claim(&set, store_id, &content, origin);
             let stored = match (state, &content) {
                 _ if is_claimed(&content, claim) => None,
                 (RecordState::Valid(stored), _) | (RecordState::Empty, Content::Record(stored))
@@ -237,11 +228,17 @@ impl ClaimedStores {
                 {
                     return ClaimProgress::Overtaken(stored.owner);
                 }
-                (RecordState::Valid(stored), _) if stored.set_number == value.set_number => {
+                (RecordState::Valid(stored), _)
+                    if !stored.is_later_than(claim.membership.revision) =>
+                {
                     Some(Record::clone(stored))
                 }
                 (RecordState::Empty, _) if claim.creates_records => {
-                    Some(extract_evidence(&content, value))
+                    let member = claim.membership.stores.iter().find(|it| it.store_id == store_id);
+                    member.map(|member| Record {
+                        nonce: member.nonce,
+                        ..extract_evidence(&content, value)
+                    })
                 }
                 _ => {
                     addresses.push(None);
@@ -252,7 +249,7 @@ impl ClaimedStores {
             if let Some(stored) = stored.filter(|_| object.can_write(now)) {
                 let mut record = Record {
                     store_id,
-                    store_ids: self.records.get_store_ids().clone(),
+                    nonce: stored.nonce,
                     mark: stored.mark,
                     term: stored.term,
                     pending_restore: stored.pending_restore.max(value.pending_restore),
@@ -262,16 +259,21 @@ impl ClaimedStores {
                 record.lost_mark = record.lost_mark.max(stored.find_lost_mark(value.lost_epoch));
                 record.keep_later_replicas(&stored);
                 record.merge_keys(stored.keys);
-                objects.write_record(now, address, record);
+                objects.write_record(now, address, record.with_membership(&claim.membership));
                 self.replaced.insert(store_id, content);
             }
         }
         let claimable = addresses.iter().flatten();
         let states = Vec::from_iter(claimable.map(|it| ClaimState::new(objects, it, claim)));
-        let is_enough = self.records.is_majority(count_claimed(&states))
-            && (!(claim.needs_all_stores && claim.creates_records)
-                || addresses.iter().all(Option::is_some));
-        if is_enough { measure_progress(&states, claim) } else { ClaimProgress::Pending }
+        let has_quorum = claim.membership.has_quorum(|member| {
+            set.list_objects(objects).any(|(store_id, object)| {
+                matches!(object.find_content_since(0), Some(Content::Record(record))
+                    if (store_id, record.nonce, record.owner) == (member.store_id, member.nonce, claim.get_epoch()))
+            })
+        });
+        let is_claimable = !(claim.needs_all_stores && claim.creates_records)
+            || addresses.iter().all(Option::is_some);
+        measure_progress(&states, claim, has_quorum && is_claimable)
     }
 
     /// Returns the ID of each slot's claimed head. An unclaimed slot gets one that no head has, so
@@ -291,13 +293,68 @@ impl ClaimedStores {
         let find_error = |address: &ObjectAddress| {
             Some((address.url.to_string(), objects.find_error(address)?.to_owned()))
         };
+        let records = self.find_records(objects, None, 0).0.addresses;
         let slot_heads = self.locate_heads(objects, None, 0);
         let heads = slot_heads.iter().flat_map(SlotHeads::list_addresses);
-        let records = self.records.list_stores().map(|(_, address)| address);
         let head_records = slot_heads.iter().flat_map(|heads| self.list_head_records(heads));
         let previous_records = self.list_previous_records(objects);
-        let addresses = heads.chain(records).chain(head_records).chain(&previous_records);
+        let addresses = heads.chain(records.values()).chain(head_records).chain(&previous_records);
         addresses.filter_map(find_error).collect()
+    }
+
+    /// Searches the observations from `min_sequence` on. Also returns [`StoresReport::inherited_record`].
+    fn find_records(
+        &self,
+        objects: &Objects,
+        origin: Option<Epoch>,
+        min_sequence: u64,
+    ) -> (FoundRecords, Option<Record>) {
+        let find_content = |address: &ObjectAddress| {
+            let object = objects.find_object(address)?;
+            if min_sequence == 0 {
+                object.get_content()
+            } else {
+                object.find_content_since(min_sequence)
+            }
+        };
+        let inherited =
+            self.create_inheritance(origin, find_content).and_then(|it| it.find_record());
+        let found = self.create_search(origin).find_records(|store_id, address| {
+            Some(replace_earlier_record(store_id, find_content(address)?, inherited.as_ref()))
+        });
+        (found, inherited)
+    }
+
+    /// Describes the records that hold `claim`, as they were before it.
+    fn describe_claimed_records<'a>(
+        &self,
+        origin: Option<Epoch>,
+        claim: &Claim,
+        find_content: impl Fn(&ObjectAddress) -> Option<&'a Content>,
+    ) -> StoresReport {
+        let find_replaced = |store_id, address: &ObjectAddress| {
+            find_content(address).filter(|content| is_claimed(content, claim))?;
+            self.replaced.get(&store_id).cloned()
+        };
+        let set = RecordSet::new(claim.membership.clone(), &self.urls);
+        let contents = Vec::from_iter(
+            set.list_stores().filter_map(|(id, it)| Some((id, find_replaced(id, it)?))),
+        );
+        // A claim that creates records has replaced their membership.
+        let membership = match claim.creates_records {
+            true => self.create_search(origin).find_records(find_replaced).membership,
+            false => Some(claim.membership.clone()),
+        };
+        StoresReport::new(&self.records, origin, membership, &contents)
+    }
+
+    fn create_search(&self, origin: Option<Epoch>) -> RecordSearch<'_> {
+        RecordSearch {
+            configured: &self.records,
+            configured_urls: &self.urls,
+            origin,
+            follows_changes: self.needs_previous_stores,
+        }
     }
 
     /// Only a restore that trusts the stores inherits.
@@ -338,14 +395,8 @@ impl ClaimedStores {
         origin: Option<Epoch>,
         min_sequence: u64,
     ) -> Vec<SlotHeads<'_>> {
-        let find_content = |address: &ObjectAddress| objects.find_object(address)?.get_content();
-        let inherited =
-            self.create_inheritance(origin, find_content).and_then(|it| it.find_record());
-        let contents = Vec::from_iter(self.records.list_stores().filter_map(|(id, address)| {
-            Some((id, replace_earlier_record(id, find_content(address)?, inherited.as_ref())))
-        }));
-        let contents = contents.iter().map(|(id, content)| (*id, content));
-        let records = StoresReport::new(&self.records, origin, contents).records;
+        let FoundRecords { membership, contents, .. } = self.find_records(objects, origin, 0).0;
+        let records = StoresReport::new(&self.records, origin, membership, &contents).records;
         let list_starts = |head_urls: &[String]| {
             let create_address = |(slot, configured): (&Slot, &ObjectAddress)| {
                 let url = head_urls.get(usize::from(slot.0)).filter(|url| !url.is_empty())?;
@@ -363,8 +414,10 @@ impl ClaimedStores {
         let count_inside = |starts: &BTreeMap<Slot, ObjectAddress>| {
             starts.values().filter(|start| self.urls.iter().any(|url| **url == *start.url)).count()
         };
-        let starts = records.iter().map(|record| (record.owner, list_starts(&record.head_urls)));
-        let latest = starts.max_by_key(|(owner, starts)| (*owner, count_inside(starts)));
+        let starts = records
+            .iter()
+            .map(|record| ((record.owner, record.get_revision()), list_starts(&record.head_urls)));
+        let latest = starts.max_by_key(|(rank, starts)| (*rank, count_inside(starts)));
         let starts = latest.map(|(_, starts)| starts).unwrap_or_default();
         let search = HeadSearch { origin, min_sequence, configured_urls: &self.urls };
         let locate_head = |(slot, configured): (&Slot, _)| {
@@ -421,10 +474,10 @@ fn count_claimed(states: &[ClaimState]) -> usize {
     states.iter().filter(|state| state.is_claimed).count()
 }
 
-/// A claim is done once it holds a majority, and every other object fails.
-fn measure_progress(states: &[ClaimState], claim: &Claim) -> ClaimProgress {
+/// A claim is done once it holds a quorum, and every other object fails.
+fn measure_progress(states: &[ClaimState], claim: &Claim, has_quorum: bool) -> ClaimProgress {
     let is_settled =
         |state: &ClaimState| state.is_claimed || (state.is_failing && !claim.needs_all_stores);
-    let is_done = states.iter().all(is_settled) && is_majority(count_claimed(states), states.len());
+    let is_done = states.iter().all(is_settled) && has_quorum;
     if is_done { ClaimProgress::Done } else { ClaimProgress::Pending }
 }

@@ -200,7 +200,7 @@ impl ColdStart {
 
     /// Returns whether most of the configured stores have no record.
     pub fn has_empty_stores(&self) -> bool {
-        self.stores_report.is_majority(self.stores_report.empty_count)
+        self.stores_report.has_empty_majority()
     }
 
     /// Returns whether most of the configured stores show that they have replaced those of `placement`.
@@ -540,9 +540,16 @@ impl ColdStart {
     ) -> Result<Claim, AttemptError> {
         let (slot, entropy) = (self.config.slot, context.now.entropy);
         let vote = self.stores.create_vote(context.objects, slot, plan.description.epoch, entropy);
-        let Plan { record, creates_records, needs_all_stores, .. } = plan;
-        let claim =
-            Claim { vote, record, inherited_record, creates_records, needs_all_stores, entropy };
+        let Plan { record, membership, creates_records, needs_all_stores, .. } = plan;
+        let claim = Claim {
+            vote,
+            record,
+            membership,
+            inherited_record,
+            creates_records,
+            needs_all_stores,
+            entropy,
+        };
         let NodeReport { participants, slots, .. } = &context.nodes;
         let voting = participants
             .iter()
@@ -590,7 +597,12 @@ impl ColdStart {
 impl RecoveryError {
     /// Returns whether it can end without the operator, once a store answers.
     fn needs_stores(&self) -> bool {
-        matches!(self, Self::Sealed(SealCause::StoresUnavailable) | Self::NeedsAllStores)
+        matches!(
+            self,
+            Self::Sealed(SealCause::StoresUnavailable)
+                | Self::NeedsAllStores
+                | Self::UnfinishedChange { are_stores_empty: false, .. }
+        )
     }
 }
 

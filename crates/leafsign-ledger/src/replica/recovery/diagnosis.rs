@@ -106,6 +106,7 @@ impl GroupView<'_> {
                 Some(loss) if self.delayed_slots.is_empty() => SealCause::RolledBack(loss),
                 _ => return Diagnosis::Unavailable,
             },
+            Some(_) if self.is_change_without_majority() => return Diagnosis::Unavailable,
             Some(_) => self.describe_disk_count(self.list_counted_statuses().count()),
             None => self.describe_refusals(),
         };
@@ -116,6 +117,18 @@ impl GroupView<'_> {
             }
             (cause, _) => cause,
         })
+    }
+
+    /// Returns whether the replicas that answer are a majority only with one that is being added or
+    /// removed. Its lack of a vote shows no loss, so that is an outage.
+    fn is_change_without_majority(&self) -> bool {
+        let (members, slots) = (self.log.get_members(), self.nodes.slots);
+        let answering_slots = self.statuses.iter().map(|status| status.disk.id.slot);
+        self.nodes.loss.is_none()
+            && members.get_slots().iter().all(|slot| slots.contains(slot))
+            && slots.len() <= members.get_slots().len() + 1
+            && slots.has_majority(answering_slots.clone())
+            && !members.has_quorum(|id| answering_slots.clone().any(|slot| slot == id.slot))
     }
 
     /// Returns whether the process of `id` would vote for this log.

@@ -7,6 +7,7 @@ use leafsign_protocol::{Ballot, Epoch};
 
 use super::diagnosis::find_loss;
 use super::plan::{Recovery, RecoveryError};
+use super::record_search::shows_later_stores;
 use super::report::StoresReport;
 use crate::ReplicaConfig;
 use crate::consensus::Log;
@@ -51,11 +52,8 @@ impl Fencing {
             urls.former_urls
                 .extend(layout.record_urls.iter().chain(layout.list_head_urls()).cloned());
         }
-        let placement = StorePlacement {
-            layout: config.get_store_layout(),
-            set_number: stores.set_number.unwrap_or(0),
-            ..Default::default()
-        };
+        let membership = stores.get_membership(&config.reservation_stores);
+        let placement = StorePlacement::from_membership(config.get_store_layout(), &membership);
         Some(Self { origin: state.header.origin?, placement, urls, min_sequence })
     }
 
@@ -93,9 +91,13 @@ pub fn check_named_stores(stores: &StoresReport) -> Result<(), RecoveryError> {
     if !errors.is_empty() {
         return Err(RecoveryError::UnfencedStores(errors));
     }
-    let mut records = stores.named.records.iter().filter(|record| !record.store_ids.is_empty());
-    match records.find(|it| stores.set_number.is_some_and(|number| number < it.set_number)) {
-        Some(later) => Err(RecoveryError::StoresMovedTo(later.head_urls.clone())),
+    let mut records = stores.named.records.iter().filter(|record| !record.is_placeholder());
+    match records.find(|it| {
+        stores.membership.as_ref().is_some_and(|membership| shows_later_stores(it, membership))
+    }) {
+        Some(later) => Err(RecoveryError::StoresMovedTo(
+            later.find_successor_urls().unwrap_or(later.head_urls.clone()),
+        )),
         None => Ok(()),
     }
 }

@@ -41,7 +41,7 @@ pub fn verify_new_generation(
             min_generation,
         });
     }
-    let usable_count = stores.records.len() + stores.moved_records.len() + stores.empty_count;
+    let usable_count = stores.records.len() + stores.moved_records.len() + stores.empty_ids.len();
     if !stores.is_majority(usable_count) || !is_majority(stores.heads.len(), nodes.slots.len()) {
         return Err(SealCause::StoresUnavailable.into());
     }

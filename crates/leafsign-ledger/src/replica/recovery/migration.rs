@@ -10,7 +10,7 @@ use super::report::{ClusterReport, HeadsAssessment};
 use super::restore::{check_key_losses, check_replicas, check_restorable};
 use crate::consensus::is_majority;
 use crate::replica::seal_cause::SealCause;
-use crate::reservations::{Record, compute_store_ids};
+use crate::reservations::{Record, StoreMembership, compute_store_ids};
 use crate::state::{CeilingId, Decision, EpochCause, Key};
 
 /// Returns the epoch that continues the whole log, at a cluster version that this release runs.
@@ -21,11 +21,10 @@ pub fn plan_migration(
     let (state, stores) = (&input.kept.state, &input.report.stores);
     check_restorable(input)?;
     check_replicas(input, &request.abandoned_replicas)?;
-    let set_number = choose_set_number(input)?;
+    let membership = choose_membership(input)?;
     check_log(input)?;
 
-    let mut record =
-        Record { set_number, resumed_epoch: Some(state.header.epoch), ..Record::default() };
+    let mut record = Record { resumed_epoch: Some(state.header.epoch), ..Record::default() };
     record.merge_keys(state.list_absent_keys());
     for stored in stores.list_own_records() {
         record.merge_keys(stored.keys.iter().cloned());
@@ -43,6 +42,7 @@ pub fn plan_migration(
         decisions: freezes.map(|change| Decision::Change(Box::new(change))).collect(),
         needs_all_stores: !request.former_stores.destroyed_urls.iter().any(is_configured),
         record,
+        membership,
         ..Draft::new(input, EpochCause::NothingLost, "recover --nothing-lost", SECTORS_VERSION)
     };
     let names = frozen_keys.iter().map(|key_index| &state.get_key(*key_index).identity.name);
@@ -56,13 +56,13 @@ pub fn plan_migration(
     draft.into_plan(input)
 }
 
-/// Checks that the configured stores are this history's, and returns the number for their records.
-fn choose_set_number(input: PlanInput<'_>) -> Result<u64, RecoveryError> {
+/// Checks that the configured stores are this history's, and returns the membership for their records.
+fn choose_membership(input: PlanInput<'_>) -> Result<StoreMembership, RecoveryError> {
     let (state, stores) = (&input.kept.state, &input.report.stores);
-    let store_ids = compute_store_ids(&input.config.reservation_stores);
-    let has_records = stores.is_majority(stores.records.len());
+    let urls = &input.config.reservation_stores;
+    let (store_ids, has_records) = (compute_store_ids(urls), stores.has_quorum());
     if (has_records && stores.moved_records.is_empty()) || state.header.is_provisional() {
-        return Ok(stores.set_number.unwrap_or(0));
+        return Ok(stores.get_membership(urls));
     }
     // No earlier release finishes its move now. The fence stops both sets, so either can go on.
     let is_in_move = match state.stores.placement.as_deref() {
@@ -75,12 +75,12 @@ fn choose_set_number(input: PlanInput<'_>) -> Result<u64, RecoveryError> {
     };
     if is_in_move {
         // It exceeds the number of every record, so the claim replaces them all.
-        return Ok(input.epoch.number);
+        return Ok(StoreMembership::from_set_number(input.epoch.number, urls));
     }
-    Err(match stores.moved_records.first().map(|record| record.successor_urls.clone()) {
+    Err(match stores.moved_records.first().map(|record| record.find_successor_urls()) {
         Some(Some(urls)) => RecoveryError::StoresMovedTo(urls),
         Some(None) => SealCause::StoresMoved.into(),
-        None if stores.is_majority(stores.empty_count) => SealCause::StoresEmpty.into(),
+        None if stores.has_empty_majority() => SealCause::StoresEmpty.into(),
         None => SealCause::StoresUnavailable.into(),
     })
 }

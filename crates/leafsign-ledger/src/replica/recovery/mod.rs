@@ -11,7 +11,6 @@ mod fencing;
 mod gate;
 mod generation;
 mod head_claim;
-mod inheritance;
 mod kept_history;
 mod lost_history;
 mod migration;
@@ -20,6 +19,7 @@ mod plan;
 #[cfg(test)]
 mod plan_tests;
 mod planner;
+mod record_search;
 mod report;
 mod restore;
 mod store_checks;

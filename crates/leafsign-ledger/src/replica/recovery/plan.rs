@@ -11,7 +11,7 @@ use super::kept_history::KeptHistory;
 use super::report::ClusterReport;
 use crate::ReplicaConfig;
 use crate::replica::seal_cause::{STORES_LOST, SealCause};
-use crate::reservations::{Record, RecordFormat, StorePlacement};
+use crate::reservations::{Record, RecordFormat, StoreMembership, StorePlacement};
 use crate::state::limits::MAX_DECISION_BYTES;
 use crate::state::{CallClock, CeilingId, Decision, EpochCause, EpochStart};
 
@@ -61,6 +61,14 @@ pub enum RecoveryError {
     NeedsStoresAssertion,
     #[error("{} The other stores are {urls}.", SealCause::StoresMoved, urls = .0.join(", "))]
     StoresMovedTo(Vec<String>),
+    #[error(
+        "the record has moved to other stores, or a change between these and {} was interrupted. If the stores \
+         have changed, put the present ones in `reservation_stores`. Otherwise a restore needs most records of \
+         both sets.{}",
+        urls.join(", "),
+        if *are_stores_empty { format!(" Only if those are lost permanently, run {STORES_LOST}.") } else { String::new() }
+    )]
+    UnfinishedChange { urls: Vec<String>, are_stores_empty: bool },
     #[error(
         "the heads in the reservation stores still change, so another copy of this ledger is running. \
          Stop it, or pass --take-over to seal it and go on from these disks"
@@ -164,6 +172,7 @@ pub struct Draft {
     pub decisions: Vec<Decision>,
     /// Its cluster, owner, format and heads are still to be set.
     pub record: Record,
+    pub membership: StoreMembership,
     pub creates_records: bool,
     pub needs_all_stores: bool,
     pub description: RecoveryPlan,
@@ -177,6 +186,7 @@ pub struct Plan {
     pub description: RecoveryPlan,
     /// See [`Claim`](super::claims::Claim).
     pub record: Record,
+    pub membership: StoreMembership,
     pub creates_records: bool,
     pub needs_all_stores: bool,
 }
@@ -236,7 +246,7 @@ pub fn choose_epoch(
 impl Draft {
     /// Returns a start that skips nothing, and needs every store.
     pub fn new(input: PlanInput<'_>, cause: EpochCause, action: &str, version: u32) -> Self {
-        let PlanInput { report: ClusterReport { nodes, stores }, kept, epoch, .. } = input;
+        let PlanInput { report: ClusterReport { nodes, stores }, kept, epoch, config } = input;
         Self {
             cause,
             action: action.into(),
@@ -245,7 +255,8 @@ impl Draft {
             absent_ceilings: BTreeMap::clone(&kept.state.absent_ceilings),
             seal: None,
             decisions: Vec::new(),
-            record: Record { set_number: stores.set_number.unwrap_or(0), ..Record::default() },
+            record: Record::default(),
+            membership: stores.get_membership(&config.reservation_stores),
             creates_records: true,
             needs_all_stores: true,
             description: RecoveryPlan {
@@ -260,7 +271,7 @@ impl Draft {
 
     pub fn into_plan(self, input: PlanInput<'_>) -> Result<Plan, RecoveryError> {
         let PlanInput { report: ClusterReport { nodes, .. }, kept, epoch, config } = input;
-        let Self { version, description, creates_records, needs_all_stores, .. } = self;
+        let Self { version, description, membership, creates_records, needs_all_stores, .. } = self;
         let (header, layout) = (&kept.state.header, config.get_store_layout());
         let stopped_at_ms = description.record_time_ms.filter(|_| !creates_records);
         let covered_until_ms =
@@ -282,8 +293,7 @@ impl Draft {
             head_urls: layout.head_urls.clone(),
             ..self.record
         };
-        let placement =
-            StorePlacement { layout, set_number: record.set_number, ..Default::default() };
+        let placement = StorePlacement::from_membership(layout, &membership);
         let mut decisions = Vec::from_iter(self.seal);
         decisions.extend([
             Decision::StartEpoch(Box::new(start)),
@@ -295,7 +305,15 @@ impl Draft {
         if decision_bytes > MAX_DECISION_BYTES {
             return Err(RecoveryError::EntryTooLong(decision_bytes));
         }
-        Ok(Plan { decisions, version, description, record, creates_records, needs_all_stores })
+        Ok(Plan {
+            decisions,
+            version,
+            description,
+            record,
+            membership,
+            creates_records,
+            needs_all_stores,
+        })
     }
 }
 

@@ -11,7 +11,9 @@ use super::planner::plan_recovery;
 use super::report::{ClusterReport, NodeReport, StoresReport};
 use crate::replica::messages::{DiskReport, ObservedMarks};
 use crate::replica::seal_cause::{Loss, SealCause};
-use crate::reservations::{Head, Record, RecordedKey, RecordedSectors};
+use crate::reservations::{
+    Head, Record, RecordedKey, RecordedSectors, StoreMember, StoreMembership,
+};
 use crate::state::tests::fixture::*;
 use crate::state::{
     CeilingId, Decision, EpochStart, PROVISIONAL_VERSION, Seal, SectorState, Verdict,
@@ -80,7 +82,7 @@ fn create_report(writer: Option<&Fixture>) -> ClusterReport {
         nodes: create_node_report(1_900_000_000_000),
         stores: StoresReport {
             store_count: 1,
-            empty_count: 1,
+            empty_ids: [0].into(),
             heads: vec![None; 3],
             ..StoresReport::default()
         },
@@ -104,7 +106,11 @@ fn create_report(writer: Option<&Fixture>) -> ClusterReport {
 
 fn set_record(report: &mut ClusterReport, record: Record) {
     let stores = &mut report.stores;
-    (stores.set_number, stores.empty_count) = (Some(record.set_number), 0);
+    let (revision, member) =
+        (record.get_revision(), StoreMember { url: "store".into(), store_id: 0, nonce: 0 });
+    stores.membership =
+        Some(StoreMembership { revision, stores: vec![member], ..Default::default() });
+    stores.empty_ids.clear();
     stores.records = vec![record.into()];
     stores.own_records.clone_from(&stores.records);
 }
@@ -351,7 +357,8 @@ fn generations_get_disjoint_leaves_from_a_backup_of_any_age() {
 fn refuses_a_generation_that_the_data_a_node_or_a_store_shows() {
     let backup = create_signed_ledger();
     let plan = plan_generation(&create_report(None), &backup, 2).unwrap();
-    let (claim, used) = (plan.record.clone(), apply_plan(&backup, plan));
+    let claim = Record { set_number: plan.membership.revision.set_number, ..plan.record.clone() };
+    let used = apply_plan(&backup, plan);
     let position = used.get_mark().position;
     let [mut signer, mut replica, mut head, mut record, mut copy, mut interrupted] =
         [(); 6].map(|()| create_report(None));
@@ -379,7 +386,8 @@ fn refuses_a_generation_that_the_data_a_node_or_a_store_shows() {
     plan_generation(&interrupted, &backup, 1).unwrap_err();
     let repeated = plan_generation(&interrupted, &backup, 2).unwrap();
     assert!(
-        repeated.description.epoch > claim.owner && repeated.record.set_number > claim.set_number
+        repeated.description.epoch > claim.owner
+            && repeated.membership.revision.set_number > claim.set_number
     );
     assert_eq!(get_start(&repeated).bounds, [960]);
     for generation in [0, 32] {
@@ -500,7 +508,7 @@ fn bootstrap_needs_empty_replicas_and_unused_stores() {
     };
     let mut report = create_report(Some(&used));
     assert!(matches!(find_error(&report), Some(RecoveryError::StoreHasRecord(_))));
-    (report.stores.records, report.stores.empty_count) = (Vec::new(), 1);
+    (report.stores.records, report.stores.empty_ids) = (Vec::new(), [0].into());
     assert!(matches!(find_error(&report), Some(RecoveryError::StoreHasRecord(_))));
     report.stores.heads.fill(None);
     assert!(find_error(&report).is_none());

@@ -1,5 +1,6 @@
 //! What the nodes and the stores show about one replica's log.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use leafsign_protocol::{Epoch, LogPosition, Mark, Slot, SlotSet};
@@ -7,10 +8,12 @@ use leafsign_protocol::{Epoch, LogPosition, Mark, Slot, SlotSet};
 use crate::Timing;
 use crate::consensus::{Members, is_majority};
 use crate::migration::fence::FenceReport;
+use crate::migration::interrupted_fill::is_unfilled;
 use crate::replica::messages::{DiskReport, ObservedMarks};
 use crate::replica::seal_cause::Loss;
 use crate::reservations::{
-    Content, Head, Record, RecordFormat, RecordSet, RecordState, compute_store_ids,
+    Content, Head, Record, RecordFormat, RecordSet, RecordState, StoreMember, StoreMembership,
+    has_majority,
 };
 
 /// Everything that the coordinator of a cold start knows when it decides.
@@ -53,18 +56,21 @@ pub struct NodeReport {
 /// The stores that answer, by what they hold.
 #[derive(Clone, Debug, Default)]
 pub struct StoresReport {
+    /// The configured ones.
     pub store_count: usize,
-    /// Of this cluster, or of any cluster if the log has no history. All have one set number.
+    /// The latest one, if the configured stores are its destination. After a claim, the claim's.
+    pub membership: Option<StoreMembership>,
+    /// The members' records; in a joint membership, also those of its other set. They are of this
+    /// cluster, or of any cluster if the log has no history.
     pub records: Vec<Arc<Record>>,
-    /// That of `records`, or of the claim that has replaced them.
-    pub set_number: Option<u64>,
-    pub empty_count: usize,
+    /// The stores without a member's record.
+    pub empty_ids: BTreeSet<u64>,
     pub moved_records: Vec<Arc<Record>>,
     /// Every record of this cluster in these stores, also an outdated or a copied one.
     pub own_records: Vec<Arc<Record>>,
-    /// The record of the highest set number, in these stores and in those of the heads.
-    pub latest_record: Option<Arc<Record>>,
-    /// What stands in `records` for those that an interrupted move has not filled.
+    /// The latest record that shows other stores in use, in these stores or in those of the heads.
+    pub later_record: Option<Arc<Record>>,
+    /// What stands in `records` for those that an interrupted move of release 0.4.0 has not filled.
     pub inherited_record: Option<Record>,
     /// For each slot whose store answers, its head unless that is missing.
     pub heads: Vec<Option<Head>>,
@@ -110,39 +116,73 @@ impl NodeReport {
 }
 
 impl StoresReport {
-    /// `contents` has the ID and the record of each store that answers.
-    pub fn new<'a>(
-        set: &RecordSet,
+    /// `contents` has the ID and the record of each store that answers. Without a membership, each
+    /// record is judged by its own.
+    pub fn new(
+        configured: &RecordSet,
         origin: Option<Epoch>,
-        contents: impl Iterator<Item = (u64, &'a Content)> + Clone,
+        membership: Option<StoreMembership>,
+        contents: &[(u64, Content)],
     ) -> Self {
-        let classify = |(store_id, content), set_number| {
-            classify_for_claim(set, store_id, content, origin, set_number)
-        };
-        let set_numbers = contents.clone().filter_map(|content| match classify(content, 0) {
-            RecordState::Valid(record) => Some(record.set_number),
-            _ => None,
-        });
-        let set_number = set_numbers.max();
-        let mut report = Self { store_count: set.get_store_count(), set_number, ..Self::default() };
-        for content in contents {
-            if let Content::Record(record) = content.1
+        let set = membership.clone().map_or(configured.clone(), |it| RecordSet::new(it, &[]));
+        let store_count = configured.list_stores().count();
+        let mut report = Self { store_count, membership, ..Self::default() };
+        for (store_id, content) in contents {
+            if let Content::Record(record) = content
                 && origin.is_none_or(|origin| origin == record.origin)
             {
                 report.own_records.push(record.clone());
             }
-            match classify(content, set_number.unwrap_or(0)) {
+            match classify_for_claim(&set, *store_id, content, origin) {
                 RecordState::Valid(record) => report.records.push(record.clone()),
                 RecordState::Moved(record) => report.moved_records.push(record.clone()),
-                RecordState::Empty => report.empty_count += 1,
+                RecordState::Empty => _ = report.empty_ids.insert(*store_id),
                 RecordState::Unusable => {}
             }
         }
         report
     }
 
+    /// Returns whether `count` of the configured stores are a majority.
     pub fn is_majority(&self, count: usize) -> bool {
         is_majority(count, self.store_count)
+    }
+
+    /// Returns whether `records` are a majority of each set of the membership.
+    pub fn has_quorum(&self) -> bool {
+        self.membership
+            .as_ref()
+            .is_some_and(|it| it.has_quorum(|member| self.find_record(member).is_some()))
+    }
+
+    pub fn has_every_record(&self) -> bool {
+        let mut members = self.membership.iter().flat_map(StoreMembership::list_members);
+        members.all(|member| self.records.iter().any(|record| record.store_id == member.store_id))
+    }
+
+    /// Returns whether most configured stores have no member's record.
+    pub fn has_empty_majority(&self) -> bool {
+        match &self.membership {
+            Some(membership) => {
+                has_majority(&membership.stores, |it| self.empty_ids.contains(&it.store_id))
+            }
+            None => self.is_majority(self.empty_ids.len()),
+        }
+    }
+
+    /// Returns whether the store of `member` has a record of any of its enrolments, or none.
+    pub fn has_answered(&self, member: &StoreMember) -> bool {
+        self.empty_ids.contains(&member.store_id)
+            || self.records.iter().any(|it| it.store_id == member.store_id)
+    }
+
+    pub fn find_record(&self, member: &StoreMember) -> Option<&Arc<Record>> {
+        self.records.iter().find(|it| (it.store_id, it.nonce) == (member.store_id, member.nonce))
+    }
+
+    /// Returns the membership, or else the first one that the configured `urls` can have.
+    pub fn get_membership(&self, urls: &[String]) -> StoreMembership {
+        self.membership.clone().unwrap_or_else(|| StoreMembership::from_set_number(0, urls))
     }
 
     /// Returns this cluster's records in these stores and in the former ones.
@@ -187,23 +227,18 @@ impl StoresReport {
     }
 }
 
-/// A record that was retired in favour of `set` itself is still to be filled, and so is empty. So is
-/// the placeholder in a store that had no record.
+/// A store that is only enrolled, or that a move of release 0.4.0 was to fill, is empty.
 pub fn classify_for_claim<'a>(
     set: &RecordSet,
     store_id: u64,
     content: &'a Content,
     origin: Option<Epoch>,
-    set_number: u64,
 ) -> RecordState<'a> {
-    match set.classify_record(store_id, Some(content), origin, set_number) {
+    match set.classify_record(store_id, Some(content), origin) {
         RecordState::Moved(record)
-            if record.successor_urls.as_deref().map(compute_store_ids).as_ref()
-                == Some(set.get_store_ids()) =>
+            if !record.is_member()
+                || is_unfilled(record, &set.list_stores().map(|it| it.0).collect()) =>
         {
-            RecordState::Empty
-        }
-        RecordState::Moved(record) if record.store_ids.is_empty() && record.keys.is_empty() => {
             RecordState::Empty
         }
         state => state,

@@ -11,7 +11,9 @@ use super::lost_history::{create_missing_seal, find_lost_mark};
 use super::missing_keys::{create_freeze, format_missing_keys, list_seed_sharing_keys};
 use super::plan::{Draft, Plan, PlanInput, RecoveryError, SECTORS_VERSION};
 use crate::replica::seal_cause::SealCause;
-use crate::reservations::{Record, RecordedKey, StoreCommandState};
+use crate::reservations::{
+    MembershipRevision, Record, RecordedKey, StoreCommandState, StoreMembership,
+};
 use crate::state::{
     ADMIN_TEAM_ID, AdminEvent, CeilingId, Change, Decision, EpochCause, Key, KeyIndex, Restore,
     SectorState, TokenLogin,
@@ -22,6 +24,7 @@ use crate::state::{
 pub struct LeafLimits {
     /// The highest ceiling that is known for each key, and the sectors that the restore may adopt.
     record: Record,
+    membership: StoreMembership,
     starts_generation: bool,
     /// See [`RecoveryState::covered_position`](crate::state::RecoveryState::covered_position).
     covered_position: Option<LogPosition>,
@@ -49,21 +52,32 @@ impl LeafLimits {
     pub(super) fn from_verified_stores(input: PlanInput<'_>) -> Self {
         let (stores, generation) = (&input.report.stores, input.epoch.get_generation());
         let mut record = collect_keys(input, &stores.records);
-        record.set_number = stores.set_number.expect("a majority of the records is valid");
+        let membership = stores.membership.clone().expect("a quorum of the records is valid");
         // Sectors that an earlier generation wrote may never have been accepted.
         for key in &mut record.keys {
             key.sectors.take_if(|recorded| recorded.epoch.get_generation() < generation);
         }
-        Self { record, starts_generation: false, covered_position: stores.find_covered_position() }
+        Self {
+            record,
+            membership,
+            starts_generation: false,
+            covered_position: stores.find_covered_position(),
+        }
     }
 
     /// The stores' ceilings still count, since an earlier release can have passed a key's first sector.
     pub(super) fn from_new_generation(input: PlanInput<'_>) -> Self {
         let mut record = collect_keys(input, &input.report.stores.own_records);
-        // It exceeds every number of an earlier epoch's sets, so the claim replaces their records.
-        record.set_number = input.epoch.number;
+        // It enrols every store. The number exceeds those of all earlier epochs, also in format 2.
+        let (epoch, urls) = (input.epoch, &input.config.reservation_stores);
+        let nonce = (epoch.number ^ u64::from(epoch.nonce).reverse_bits()).max(1);
+        let membership = StoreMembership::new(
+            MembershipRevision { epoch, set_number: epoch.number },
+            urls,
+            nonce,
+        );
         record.keys.iter_mut().for_each(|key| key.sectors = None);
-        Self { record, starts_generation: true, covered_position: None }
+        Self { record, membership, starts_generation: true, covered_position: None }
     }
 
     fn compute_skip<'a>(&self, input: PlanInput<'_>, key: &'a Key) -> KeySkip<'a> {
@@ -168,6 +182,7 @@ pub fn plan_restore(
         decisions: list_later_decisions(input, &limits, request, certificate, &frozen_keys),
         creates_records: limits.starts_generation,
         needs_all_stores: false,
+        membership: limits.membership,
         ..Draft::new(input, cause, &action, version)
     };
     draft.record = Record { pending_restore: Some(epoch), lost_mark, ..limits.record };

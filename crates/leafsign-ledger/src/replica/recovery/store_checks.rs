@@ -11,10 +11,10 @@ use super::report::{ClusterReport, HeadsAssessment, StoresReport};
 use super::restore::LeafLimits;
 use crate::consensus::is_majority;
 use crate::replica::seal_cause::SealCause;
-use crate::reservations::{Record, RecordFormat};
+use crate::reservations::{Record, RecordFormat, StoreMembership, has_majority, list_member_urls};
 use crate::state::{Key, SectorState};
 
-/// Checks that a majority of the records is of the latest generation, and covers every known history.
+/// Checks that a quorum of the records is of the latest generation, and covers every known history.
 pub fn verify_stores(
     input: PlanInput<'_>,
     assertion: StoresAssertion,
@@ -25,7 +25,7 @@ pub fn verify_stores(
     }
     check_current_set(input.report)?;
     let ShownGeneration { generation: shown, source_name, .. } = find_highest_generation(input);
-    let has_majority = stores.is_majority(stores.records.len());
+    let has_majority = stores.has_quorum();
     // The generation of a minority is that of an interrupted recovery, or of stores that are lost.
     let generation = match has_majority {
         true => stores.get_generation(),
@@ -35,7 +35,7 @@ pub fn verify_stores(
         return Err(RecoveryError::LaterGeneration { shown, source_name });
     }
     if !has_majority {
-        let is_empty = stores.is_majority(stores.empty_count);
+        let is_empty = stores.has_empty_majority();
         let cause = if is_empty { SealCause::StoresEmpty } else { SealCause::StoresUnavailable };
         return Err(cause.into());
     }
@@ -53,39 +53,41 @@ pub fn verify_stores(
         if stores.loss.is_none() && !nodes.has_continuous_uptime {
             return Err(RecoveryError::NeedsStoresAssertion);
         }
-        if stores.records.len() < stores.store_count {
+        if !stores.has_every_record() {
             return Err(RecoveryError::NeedsEveryRecord);
         }
     }
     Ok(LeafLimits::from_verified_stores(input))
 }
 
-/// Checks that most stores and heads answer, and that no move has left these stores.
+/// Checks that most stores and heads answer, and that no change has left these stores.
 fn check_current_set(ClusterReport { nodes, stores }: &ClusterReport) -> Result<(), RecoveryError> {
-    let describe_move = |record: &Record| {
-        let urls = record.successor_urls.clone();
-        urls.map_or(SealCause::StoresMoved.into(), RecoveryError::StoresMovedTo)
-    };
-    // A move that has retired only a minority has not begun to use its destination.
-    let moved_record = (stores.moved_records.iter())
-        .max_by_key(|record| (record.successor_urls.is_some(), record.set_number));
-    if let Some(record) = moved_record.filter(|_| !stores.is_majority(stores.records.len())) {
-        return Err(describe_move(record));
-    }
-    if !stores.is_majority(stores.records.len() + stores.empty_count)
-        || !is_majority(stores.heads.len(), nodes.slots.len())
+    // A move of release 0.4.0 that has retired only a minority has not begun to use its destination.
+    let retired = stores.moved_records.iter().filter(|_| !stores.has_quorum());
+    let retired = retired.max_by_key(|record| (record.successor_urls.is_some(), record.set_number));
+    if let Some(record) =
+        stores.later_record.as_ref().filter(|_| !is_mutant!(IgnoresLaterGeneration)).or(retired)
     {
-        return Err(SealCause::StoresUnavailable.into());
+        let urls = record.find_successor_urls();
+        return Err(urls.map_or(SealCause::StoresMoved.into(), RecoveryError::StoresMovedTo));
     }
-    match &stores.latest_record {
-        Some(latest)
-            if stores.set_number.is_some_and(|set_number| set_number < latest.set_number)
-                && !is_mutant!(IgnoresLaterGeneration)
-                && !is_mutant!(SkipsRetirement) =>
-        {
-            Err(describe_move(latest))
-        }
-        _ => Ok(()),
+    let has_answers = match &stores.membership {
+        Some(membership) => has_majority(&membership.stores, |member| stores.has_answered(member)),
+        None => stores.has_empty_majority(),
+    };
+    if let Some(StoreMembership { previous_stores, stores: members, .. }) = &stores.membership
+        && has_majority(members, |member| stores.find_record(member).is_some())
+        && !stores.has_quorum()
+    {
+        let are_stores_empty = has_majority(previous_stores, |member| stores.has_answered(member));
+        return Err(RecoveryError::UnfinishedChange {
+            urls: list_member_urls(previous_stores),
+            are_stores_empty,
+        });
+    }
+    match has_answers && is_majority(stores.heads.len(), nodes.slots.len()) {
+        true => Ok(()),
+        false => Err(SealCause::StoresUnavailable.into()),
     }
 }
 
@@ -104,11 +106,15 @@ fn has_stores_rollback(input: PlanInput<'_>) -> bool {
     };
     let lacks_time_skip =
         generation == 0 && stores.records.iter().any(|it| it.lost_epoch > Some(header.epoch));
-    // No head leaves the previous stores before the fill, so a destination without them went back.
-    let lacks_heads =
-        stores.inherited_record.is_some() && !is_majority(heads.len(), nodes.slots.len());
+    // A change neither moves a head nor ends before most of its destination has the ceilings.
+    let is_unfilled =
+        |set| has_majority(set, |it| stores.find_record(it).is_some_and(|it| !it.is_member()));
+    let unfilled = stores.membership.as_ref().filter(|it| it.list_sets().any(is_unfilled));
+    let lacks_heads = (unfilled.is_some() || stores.inherited_record.is_some())
+        && !is_majority(heads.len(), nodes.slots.len());
     are_heads_behind
         || lacks_heads
+        || unfilled.is_some_and(|membership| !membership.is_joint())
         || lacks_time_skip
         || find_lost_mark(input).is_some_and(|mark| mark.epoch().get_generation() == generation)
         || (header.epoch.get_generation() == generation && lacks_accepted_write(input, stores))
@@ -129,7 +135,7 @@ fn lacks_accepted_write(input: PlanInput<'_>, stores: &StoresReport) -> bool {
             stored.and_then(|it| it.sectors).filter(|it| it.epoch > state.header.epoch);
         (is_held && stored.map_or(0, |it| it.ceiling) < expected.ceiling)
             || matches!((key.sectors, later_sectors),
-                (SectorState::Accepted(sectors), Some(later)) 
+                (SectorState::Accepted(sectors), Some(later))
                     if later.sectors != sectors && !sectors.has_other_lower_height(&later.sectors))
     };
     state.list_keys().any(|(_, key)| is_behind(key)) && !is_mutant!(IgnoresLowCeilings)

@@ -1,4 +1,4 @@
-//! What follows the header of a store's record in formats 1 and 2.
+//! What follows the header of a store's record in formats 1 and 2, and the states that only those have.
 
 use std::sync::Arc;
 
@@ -7,7 +7,8 @@ use compact_str::CompactString;
 use leafsign_protocol::{Appended, DecodeError, Epoch, decode, encode};
 
 use super::{Record, RecordFormat, RecordedKey};
-use crate::reservations::{CeilingId, Format2Fields, Lineage, SeedId};
+use crate::reservations::membership::list_store_ids;
+use crate::reservations::{CeilingId, Format2Fields, Lineage, SeedId, StoreMembership};
 
 /// What release 0.3.0 writes: the keys, `set_number`, `successor_urls`, `resumed_epoch` and `head_urls`.
 type Format2Body =
@@ -15,6 +16,24 @@ type Format2Body =
 /// What release 0.4.0 appends. The list of epochs served only its option `--stopped-at`.
 type Format2Suffix =
     (Vec<Option<SeedId>>, Lineage, Vec<Epoch>, Vec<String>, Appended<Option<Epoch>>);
+
+impl Record {
+    /// Returns whether it belongs to no set. A fence writes it, and release 0.4.0 does before a move.
+    pub fn is_placeholder(&self) -> bool {
+        self.store_ids.is_empty()
+    }
+
+    /// Returns whether a write of `value` continues this record, although a move has retired it. Either
+    /// that move goes on, or a later epoch has claimed a majority that was not retired, so it never ends.
+    pub(in crate::reservations) fn can_replace_retired_record(
+        &self,
+        value: &Self,
+        membership: &StoreMembership,
+    ) -> bool {
+        self.store_ids == list_store_ids(&membership.stores)
+            && (self.successor_urls == value.successor_urls || self.owner < value.owner)
+    }
+}
 
 pub fn encode_format_1(record: &Record) -> Bytes {
     encode(&Vec::from_iter(record.keys.iter().map(|key| (key.id, key.ceiling))))

@@ -29,10 +29,16 @@ const HEAD: Head = Head {
 
 /// Returns a record whose header is as long as one can be.
 fn create_record() -> Record {
+    let create_member =
+        |store_id| StoreMember { url: "s3://bucket/prefix".into(), store_id, nonce: 8 };
+    let membership = StoreMembership {
+        revision: MembershipRevision { epoch: MAX_EPOCH, set_number: 3 },
+        stores: (u64::MAX - 6..=u64::MAX).map(create_member).collect(),
+        previous_stores: vec![create_member(1)],
+    };
     Record {
         origin: MAX_EPOCH,
         store_id: u64::MAX,
-        store_ids: (u64::MAX - 6..=u64::MAX).collect(),
         owner: MAX_EPOCH,
         mark: Some(RecordedMark { mark: MAX_MARK, elapsed_us: u64::MAX, wall_time_ms: u64::MAX }),
         term: Some(RecordedTerm { ballot: MAX_BALLOT, previous: MAX_MARK }),
@@ -47,14 +53,14 @@ fn create_record() -> Record {
             sectors: Some(create_sectors(MAX_EPOCH, 896)),
             controls: Some(Box::new(RecordedControls { is_retired: true, ..Default::default() })),
         }],
-        set_number: 3,
-        successor_urls: Some(vec!["s3://bucket/prefix".into()]),
-        retired_urls: vec!["s3://bucket/retired".into()],
+        nonce: u64::MAX,
         resumed_epoch: Some(ORIGIN),
         head_urls: vec!["s3://bucket/earlier".into()],
         replicas_epoch: MAX_EPOCH,
         lost_mark: Some(MAX_MARK),
+        ..Record::default()
     }
+    .with_membership(&membership)
 }
 
 fn create_sectors(epoch: Epoch, recovery_start: u64) -> RecordedSectors {

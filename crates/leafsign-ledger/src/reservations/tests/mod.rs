@@ -1,5 +1,6 @@
 //! The objects' formats and their writers, against stores in memory.
 
+mod enrolment;
 mod formats;
 mod head_transfer;
 mod head_writer;

@@ -1,4 +1,5 @@
-//! The record of ceilings in three stores: raises, restores, refills and moves.
+//! The record of ceilings in three stores: raises and restores, and the refills and moves of
+//! release 0.4.0, whose records this release takes over. `store_changes` has the present ones.
 //!
 //! Each history commits for ever, whatever heads a restore has claimed, so the record's owner alone
 //! has to keep their leaves apart. Each store is written in its own action, so every step can be

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use leafsign_ledger::consensus;
+use leafsign_ledger::reservations::StoreChange;
 use leafsign_ledger::state::{AdminEvent, Batch, Decision, EpochCause, EpochStart, KeyIndex};
 use leafsign_protocol::{Mark, MessageDigest, Sectors};
 
@@ -164,11 +165,17 @@ impl Checker {
                 Decision::RaiseVersion { .. } if mark.position.index > 0 => {
                     self.count_event("raised_versions")
                 }
-                Decision::PlaceStores(ref placement)
-                    if let Some(pending_move) = &placement.pending_move =>
-                {
-                    self.count_event(&format!("move.{:?}", pending_move.step))
-                }
+                Decision::PlaceStores(placement) => match placement.change {
+                    Some(StoreChange::Joint { is_revocable: true, .. }) => {
+                        self.count_event("stores.Joint")
+                    }
+                    Some(StoreChange::Joint { .. }) => self.count_event("stores.AdoptedJoint"),
+                    Some(StoreChange::Final) => self.count_event("stores.Final"),
+                    None if placement.pending_move.is_some() => {
+                        self.count_event("stores.MovingHeads")
+                    }
+                    None => {}
+                },
                 Decision::Seal { suspect_keys, description, .. } => {
                     self.check_seal(mark, !suspect_keys.is_empty(), &description)?
                 }

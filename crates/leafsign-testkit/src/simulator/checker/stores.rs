@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use leafsign_ledger::STORE_TIMEOUT;
 use leafsign_ledger::consensus::is_majority;
-use leafsign_ledger::reservations::{CeilingId, Content, Head, HeadRedirect, ObjectName, Record};
+use leafsign_ledger::reservations::{
+    CeilingId, Content, Head, HeadRedirect, MembershipRevision, ObjectName, Record,
+};
 use leafsign_protocol::{Mark, ReplicaId, Slot, SlotSet, Term};
 
 use super::Checker;
@@ -15,12 +17,18 @@ use crate::simulator::store::{Store, parse_store_index};
 /// By store index.
 type Records = BTreeMap<usize, Arc<Record>>;
 
+/// A store's ID and its nonce.
+type Member = (u64, u64);
+type Members = BTreeSet<Member>;
+
 /// What the stores hold, by store index.
 #[derive(Default)]
 pub struct StoreContents {
     records: Records,
-    /// By generation, move and set, the highest ceilings in each store, even if it was emptied or reused since.
-    written_records: BTreeMap<(u8, u64, BTreeSet<u64>), Records>,
+    /// By generation and member, the highest ceilings that it has had, even if its store was emptied since.
+    written_records: BTreeMap<(u8, Member), Record>,
+    /// By generation, revision and sets, the members that have held each membership.
+    holders: BTreeMap<(u8, MembershipRevision, Vec<Members>), Members>,
     heads: BTreeMap<(usize, Slot), Head>,
     /// The last value of each ID, also while it is in transfer or lost.
     latest_heads: BTreeMap<ReplicaId, Head>,
@@ -124,8 +132,8 @@ impl StoreContents {
         }
     }
 
-    /// Returns whether a majority of the latest filled set of stores of `generation` has had a ceiling
-    /// above `leaf` (S1). With `accepts_any_set`, that of an earlier set will do.
+    /// Returns whether a quorum of the latest accepted membership of `generation` has had a ceiling
+    /// above `leaf` (S1). With `accepts_any_set`, that of an earlier one will do.
     pub(super) fn is_reserved(
         &self,
         public_key: &[u8],
@@ -134,17 +142,22 @@ impl StoreContents {
         accepts_any_set: bool,
     ) -> bool {
         let id = CeilingId::from_public_key(public_key);
-        let sets = self.written_records.iter().filter(|(set, _)| set.0 == generation);
-        let sets = sets.filter_map(|((_, move_number, store_ids), records)| {
-            let mut owners = Vec::from_iter(records.values().map(|record| record.owner));
-            owners.sort_unstable();
-            let majority_owner = *owners.iter().nth_back(store_ids.len() / 2)?;
-            let reserving = records.values().filter(|record| record.find_ceiling(id) > Some(leaf));
-            Some(((majority_owner, move_number), is_majority(reserving.count(), store_ids.len())))
-        });
-        let is_reserved = |(_, is_reserved)| is_reserved;
-        sets.clone().max().is_some_and(is_reserved)
-            || (accepts_any_set && sets.clone().any(is_reserved))
+        let has_quorum = |sets: &[Members], is_counted: &dyn Fn(&&Member) -> bool| {
+            sets.iter().all(|set| is_majority(set.iter().filter(is_counted).count(), set.len()))
+        };
+        let accepted =
+            self.holders.iter().rev().filter(|((other_generation, _, sets), holders)| {
+                *other_generation == generation
+                    && has_quorum(sets, &|member| holders.contains(member))
+            });
+        let has_ceiling = |member: &&Member| {
+            self.written_records
+                .get(&(generation, **member))
+                .is_some_and(|it| it.find_ceiling(id) > Some(leaf))
+        };
+        accepted
+            .take(if accepts_any_set { usize::MAX } else { 1 })
+            .any(|((_, _, sets), _)| has_quorum(sets, &has_ceiling))
     }
 }
 
@@ -183,14 +196,18 @@ impl Checker {
 
     /// Checks that the heads of a majority have held `mark`, or an entry after it (H1).
     pub(super) fn check_commit_is_stored(&self, mark: Mark) -> Result<(), Violation> {
-        let voter_slots = self.history.get_entry(mark).outline.voter_slots;
         let has_held = |slot: &Slot| {
             let marks = &self.stores.marks[usize::from(slot.0)];
             marks.iter().rev().any(|held| self.history.is_ancestor(mark, *held))
         };
-        let count = voter_slots.iter().filter(has_held).count();
-        ensure(is_majority(count, voter_slots.len()), Property::Consensus, || {
-            format!("{} is committed, but only {count} heads have held it", mark.position)
+        self.history.list_deciding_sets(mark).try_for_each(|voter_slots| {
+            let count = voter_slots.iter().filter(has_held).count();
+            ensure(is_majority(count, voter_slots.len()), Property::Consensus, || {
+                format!(
+                    "{} is committed, but only {count} heads of {voter_slots} have held it",
+                    mark.position
+                )
+            })
         })
     }
 
@@ -276,26 +293,38 @@ impl Checker {
         })
     }
 
-    /// Checks that a write lowers neither the owner nor, within a generation, a ceiling (S1).
+    /// Checks that a write lowers neither the owner nor the revision, and no ceiling of a member (S1, S11).
     fn check_record(&mut self, store_index: usize, record: Arc<Record>) -> Result<(), Violation> {
         self.count_event("record_writes");
-        tracing::debug!(owner = %record.owner, record.set_number, ?record.successor_urls, ?record.keys);
-        let set = (record.owner.get_generation(), record.set_number, record.store_ids.clone());
-        let written = self.stores.written_records.entry(set).or_default();
-        // A duplicated request can bring back an earlier record.
-        let mut merged = Record::clone(&record);
-        merged.merge_keys(written.get(&store_index).into_iter().flat_map(|it| it.keys.clone()));
-        written.insert(store_index, merged.into());
+        tracing::debug!(owner = %record.owner, record.nonce, ?record.membership, ?record.keys);
+        let (generation, member) = (record.owner.get_generation(), (record.store_id, record.nonce));
+        let sets = match &record.membership {
+            Some(it) => it
+                .list_sets()
+                .map(|set| set.iter().map(|it| (it.store_id, it.nonce)).collect())
+                .collect(),
+            None => vec![record.store_ids.iter().map(|store_id| (*store_id, 0)).collect()],
+        };
+        self.stores
+            .holders
+            .entry((generation, record.get_revision(), sets))
+            .or_default()
+            .insert(member);
+        self.stores
+            .written_records
+            .entry((generation, member))
+            .or_default()
+            .merge_keys(record.keys.iter().cloned());
         let Some(earlier) = self.stores.records.insert(store_index, record.clone()) else {
             return Ok(());
         };
         let keeps_ceilings =
             earlier.keys.iter().all(|key| record.find_ceiling(key.id) >= Some(key.ceiling));
-        let is_refilled = earlier.set_number < record.set_number
-            || earlier.owner.get_generation() < record.owner.get_generation()
-            || earlier.successor_urls.is_some();
+        let is_enrolled = earlier.nonce != record.nonce || earlier.store_id != record.store_id;
         ensure(
-            earlier.owner <= record.owner && (keeps_ceilings || is_refilled),
+            earlier.owner <= record.owner
+                && earlier.get_revision() <= record.get_revision()
+                && (keeps_ceilings || is_enrolled),
             Property::Reservation,
             || format!("store {store_index} went from {earlier:?} to {record:?}"),
         )

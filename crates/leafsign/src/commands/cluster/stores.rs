@@ -122,7 +122,7 @@ pub async fn run_move(args: MoveArgs, options: &GlobalOptions) -> anyhow::Result
          itself; follow any advice below, and run the command again to wait for it\n{status}",
         operator.timeout
     );
-    let advice = "\nThe old stores are retired; keep their records. A restore uses the configured stores, so \
+    let advice = "\nThe old stores are no longer used; never roll one back. A restore uses the configured stores, so \
          rerun `leafsign cluster init` with this spec, copy each replica's whole directory to it, and \
          restart one after another.";
     print_stores(&operator, advice, options).await

@@ -1,6 +1,7 @@
 //! A rolling upgrade under load, to a build with another policy and the next cluster version.
 
 mod next_release;
+mod previous_moves;
 mod previous_release;
 
 use leafsign_ledger::state::CLUSTER_VERSION;

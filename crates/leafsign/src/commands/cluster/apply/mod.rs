@@ -52,12 +52,15 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
             .then(|| "not every node reports this release".to_owned())
     };
     check_releases(&wait_for_cluster(&operator, describe_upgrade).await?)?;
+    let urls = &spec.get_store_layout().record_urls;
     // A leaving replica's address may return in the spec, and then needs a new slot.
     let first =
-        wait_for_cluster(&operator, |it| it.describe_pending_work(SlotSet::default())).await?;
+        wait_for_cluster(&operator, |it| it.describe_pending_work(SlotSet::default(), urls))
+            .await?;
     let present_addresses = list_present_addresses(&operator, &first, &recorded_addresses);
-    let heads =
-        HeadPlacement::load(directory)?.unwrap_or(HeadPlacement::from_status(&first.leader));
+    let heads = HeadPlacement::load(directory)?
+        .unwrap_or_default()
+        .with_other_stores(HeadPlacement::from_status(&first.leader));
     let spec = spec.with_slots(change_slots, &present_addresses)?.with_heads(&heads)?;
     let (target, target_slots) = (spec.get_store_layout(), spec.get_slots());
     let steps = plan_change(&first, &target)?;
@@ -82,7 +85,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     wait_for_new_replicas(&operator, &spec, directory, added_slots).await?;
     loop {
         let observation =
-            wait_for_cluster(&operator, |it| it.describe_pending_work(target_slots)).await?;
+            wait_for_cluster(&operator, |it| it.describe_pending_work(target_slots, urls)).await?;
         let Some(step) = plan_change(&observation, &target)?.into_iter().next() else { break };
         eprintln!("{}", describe_step(&step, &spec));
         run_step(&operator, &step, &addresses, observation.get_state().ready_slots).await?;
@@ -97,7 +100,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     let next_steps = format!(
         "The replicas are {target_slots}. Stop the removed nodes, and erase their disks and directories.\n\
          Copy each node's directory to its machine, and the operator and client files to their users. If the \
-         stores have changed, restart one replica after another, and keep the former stores' records.\n\
+         stores have changed, restart one replica after another.\n\
          Replace the offline copy of {}.",
         quote_path(&directory.join("authority"))
     );
@@ -231,7 +234,7 @@ async fn run_step(
         };
         let unready_slot =
             awaited_slots.iter().find(|it| slots.contains(*it) && !state.ready_slots.contains(*it));
-        (observation.describe_pending_work(awaited_slots))
+        (observation.describe_pending_work(awaited_slots, &state.layout.record_urls))
             .or_else(|| (!is_logged).then(|| "the leader has not applied the step".into()))
             .or_else(|| unready_slot.map(|slot| observation.describe_catch_up(slot)))
     };

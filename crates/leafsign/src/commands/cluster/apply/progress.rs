@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
-use leafsign_ledger::reservations::StoreLayout;
+use leafsign_ledger::reservations::{StoreLayout, compute_store_ids};
 use leafsign_protocol::operator::{ReplicaStatus, Role};
 use leafsign_protocol::{MembershipStatus, Slot, SlotSet};
 
@@ -30,7 +30,8 @@ impl Observation {
     }
 
     pub fn get_state(&self) -> ClusterState {
-        let record_urls = self.leader.stores.iter().map(|store| store.url.clone()).collect();
+        let list_urls = || self.leader.stores.iter().map(|store| store.url.clone()).collect();
+        let record_urls = self.find_destination_urls().cloned().unwrap_or_else(list_urls);
         let is_full_copy =
             |slot: &Slot| self.leader.full_copies.0.iter().flatten().any(|it| it == slot);
         ClusterState {
@@ -48,20 +49,34 @@ impl Observation {
     }
 
     /// Describes what the leaders still do by themselves. Only a replica of `target_slots` is awaited,
-    /// since the plan removes the others.
-    pub fn describe_pending_work(&self, target_slots: SlotSet) -> Option<String> {
+    /// since the plan removes the others. Likewise the plan replaces a move to other stores than `target_urls`.
+    pub fn describe_pending_work(
+        &self,
+        target_slots: SlotSet,
+        target_urls: &[String],
+    ) -> Option<String> {
         let (slots, MembershipStatus { voter_slots, leaving_slot, .. }) =
             (self.get_slots(), &self.membership);
         if let Some(slot) = leaving_slot {
             return Some(format!("{slot} is handing its work over"));
         }
-        if self.leader.head.0.as_ref().is_some_and(|head| head.destination_urls.is_some()) {
-            return Some(format!("the heads are moving; {} vote", self.get_state().ready_slots));
+        if self
+            .find_destination_urls()
+            .is_some_and(|urls| compute_store_ids(urls) == compute_store_ids(target_urls))
+        {
+            return Some(format!(
+                "the record and the heads are moving; {} vote",
+                self.get_state().ready_slots
+            ));
         }
         let mut joining_slots = slots.iter().filter(|slot| !voter_slots.contains(*slot));
         joining_slots
             .find(|slot| target_slots.contains(*slot))
             .map(|slot| self.describe_catch_up(slot))
+    }
+
+    fn find_destination_urls(&self) -> Option<&Vec<String>> {
+        self.leader.head.0.as_ref()?.destination_urls.as_ref()
     }
 
     pub fn describe_catch_up(&self, slot: Slot) -> String {

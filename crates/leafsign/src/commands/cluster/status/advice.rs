@@ -254,7 +254,7 @@ fn describe_store_fault(stores: &[StoreStatus]) -> Option<String> {
             StoreState::Stale => "holds an old record; check that it accepts writes",
             StoreState::Ahead => "shows a history that this ledger lacks, so the ledger will seal itself",
             StoreState::Empty => "has no record; check that its URL leads to the right server, and then run `leafsign cluster refill-stores --operator-config operator.toml`",
-            StoreState::Moved => "is retired by a move; unless that is in progress, correct `reservation_stores`",
+            StoreState::Moved => "was left by a move; unless that is in progress, correct `reservation_stores`",
             StoreState::Unavailable => "is unavailable; repair it",
         };
         Some(format!("store {} {fault}.", store.url))

@@ -62,7 +62,7 @@ pub struct ClusterStatus {
     pub warnings: Vec<String>,
     /// The replicas that hold the whole history, as the most advanced one counts them.
     pub full_copy_count: Option<usize>,
-    /// The further faults that need no operator. `None` unless the ledger serves.
+    /// The further faults that need no operator. `None` unless the ledger serves, and while its stores change.
     pub fault_tolerance: Option<FaultTolerance>,
     /// `None` until a replica holds a history.
     pub cluster_version: Option<u32>,
@@ -176,12 +176,15 @@ impl ClusterStatus {
         let mut warnings =
             Vec::from_iter(signer_rows.iter().filter_map(SignerRow::describe_missing_mark));
         warnings.extend(list_warnings(&replicas, &statuses, &signers, &suspect_keys));
+        let is_moving = statuses.first().is_some_and(|it| {
+            it.head.0.as_ref().is_some_and(|head| head.destination_urls.is_some())
+        });
         Self {
             state,
             advice,
             missing_nodes,
             warnings,
-            fault_tolerance: matches!(state, State::Ready | State::Degraded)
+            fault_tolerance: (matches!(state, State::Ready | State::Degraded) && !is_moving)
                 .then(|| assess_tolerance(replicas.iter().map(|row| row.slot), &statuses, &stores)),
             full_copy_count: statuses.first().and_then(|it| Some(it.full_copies.0.as_ref()?.len())),
             cluster_version: statuses

@@ -1,10 +1,10 @@
-//! The record that an interrupted move has not written to most of its destination (S9).
+//! The record that an interrupted move of release 0.4.0 has not written to most of its destination.
 //!
 //! No ceiling rises in the destination before most of its stores are filled. So while most of them have
 //! an earlier record or a placeholder, the ceilings are those of a filled store, or else of a retired
 //! majority of the previous stores. An empty store shows nothing, since it may have been used.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use leafsign_protocol::Epoch;
@@ -28,9 +28,8 @@ impl<'a, F: Fn(&ObjectAddress) -> Option<&'a Content>> Inheritance<'a, F> {
     /// Returns the records that the configured ones name, unless nothing can be inherited.
     pub fn list_previous_addresses(&self) -> Vec<ObjectAddress> {
         let records = self.find_unfilled_records().unwrap_or_default();
-        let urls = records.iter().flat_map(|it| {
-            it.successor_urls.iter().flatten().chain(&it.retired_urls).chain(&it.head_urls)
-        });
+        let urls =
+            records.iter().flat_map(|it| it.successor_urls.iter().flatten().chain(&it.head_urls));
         let urls = urls.filter(|url| !url.is_empty());
         let urls = urls.chain(records.first().map_or(&[][..], |_| self.configured_urls));
         let urls = BTreeMap::from_iter(urls.map(|url| (compute_store_id(url), url)));
@@ -43,7 +42,8 @@ impl<'a, F: Fn(&ObjectAddress) -> Option<&'a Content>> Inheritance<'a, F> {
 
     /// Returns the record that stands for each configured one of an earlier set.
     pub fn find_record(&self) -> Option<Record> {
-        let (records, store_ids) = (self.find_unfilled_records()?, self.set.get_store_ids());
+        let (records, store_ids) =
+            (self.find_unfilled_records()?, &compute_store_ids(self.configured_urls));
         let mut retired_sets = BTreeMap::<_, Vec<_>>::new();
         for record in self.list_previous_addresses().iter().filter_map(|it| self.find_own(it)) {
             if record.successor_urls.as_deref().map(compute_store_ids).as_ref() == Some(store_ids)
@@ -67,7 +67,7 @@ impl<'a, F: Fn(&ObjectAddress) -> Option<&'a Content>> Inheritance<'a, F> {
         let filled =
             records.iter().filter(|it| (it.set_number, &it.store_ids) == (set_number, store_ids));
         let retired_count = filled.clone().filter(|it| it.successor_urls.is_some()).count();
-        let is_live = self.set.is_majority(filled.count()) && !self.set.is_majority(retired_count);
+        let is_live = self.is_majority(filled.count()) && !self.is_majority(retired_count);
         // A store of another generation shows nothing either: it can have gone back.
         let is_usable = |record: &&Arc<Record>| {
             record.owner.get_generation() == latest.owner.get_generation()
@@ -79,7 +79,6 @@ impl<'a, F: Fn(&ObjectAddress) -> Option<&'a Content>> Inheritance<'a, F> {
             store_ids: store_ids.clone(),
             set_number,
             successor_urls: None,
-            retired_urls: Vec::new(),
             ..Record::clone(latest)
         };
         for record in sources.iter().chain(&records) {
@@ -91,13 +90,19 @@ impl<'a, F: Fn(&ObjectAddress) -> Option<&'a Content>> Inheritance<'a, F> {
         records.iter().all(is_usable).then_some(inherited)
     }
 
-    /// Returns the configured records if every store has one, and most are not valid.
+    /// Returns the configured records if every store has one, and most are not valid. Only an interrupted
+    /// restore may have written them since the earlier release.
     fn find_unfilled_records(&self) -> Option<Vec<&'a Arc<Record>>> {
         let records = self.set.list_stores().map(|(_, address)| self.find_own(address));
         let records = records.collect::<Option<Vec<_>>>()?;
         let set_number = records.iter().map(|record| record.set_number).max()?;
         let valid = records.iter().filter(|it| self.is_valid(it) && it.set_number == set_number);
-        (!self.set.is_majority(valid.count())).then_some(records)
+        let is_old = records.iter().all(|record| record.get_revision().epoch == Epoch::default());
+        (is_old && !self.is_majority(valid.count())).then_some(records)
+    }
+
+    fn is_majority(&self, store_count: usize) -> bool {
+        is_majority(store_count, self.configured_urls.len())
     }
 
     fn find_own(&self, address: &ObjectAddress) -> Option<&'a Arc<Record>> {
@@ -108,7 +113,8 @@ impl<'a, F: Fn(&ObjectAddress) -> Option<&'a Content>> Inheritance<'a, F> {
     }
 
     fn is_valid(&self, record: &Record) -> bool {
-        record.store_ids == *self.set.get_store_ids() && record.successor_urls.is_none()
+        record.store_ids == compute_store_ids(self.configured_urls)
+            && record.successor_urls.is_none()
     }
 }
 
@@ -128,4 +134,11 @@ pub fn replace_earlier_record(
         }
         _ => content.clone(),
     }
+}
+
+/// Returns whether `record` only waits for a move's fill: it was retired in favour of the stores of
+/// `store_ids`, or is the placeholder in a store that had no record.
+pub fn is_unfilled(record: &Record, store_ids: &BTreeSet<u64>) -> bool {
+    record.successor_urls.as_deref().map(compute_store_ids).as_ref() == Some(store_ids)
+        || (record.is_placeholder() && record.keys.is_empty())
 }
