@@ -11,6 +11,7 @@ extern crate leafsign_cli;
 
 #[cfg(feature = "server")]
 mod backup_location;
+#[cfg(feature = "server")]
 mod commands;
 #[cfg(feature = "server")]
 mod deployment;
