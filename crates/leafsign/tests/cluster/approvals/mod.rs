@@ -15,7 +15,7 @@ use crate::api_fixture::{Api, expect_json, expect_problem};
 use crate::signing_fixture::verify_outside;
 
 #[test]
-fn a_job_requests_two_people_approve_and_the_audit_log_names_them() {
+fn a_job_requests_two_people_approve_and_the_audit_stream_names_them() {
     let cluster = ReleaseCluster::start();
     cluster.require_approvals();
     cluster.run_json("team update boot --require-claim 'key:ref=refs/tags/v*'");
@@ -59,7 +59,8 @@ fn a_job_requests_two_people_approve_and_the_audit_log_names_them() {
     assert_eq!(cluster.get_status().spent, 2);
 
     let log = cluster.run_shell(
-        "leafsign audit export --output log >&2; leafsign audit verify log >&2; cat log",
+        "leafsign audit export --output log >&2; leafsign audit verify log >&2
+        leafsign audit tail --cursor-file cursor",
     );
     let records =
         Vec::from_iter(log.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use leafsign_bench::check::LeafChecker;
 use leafsign_client::{Client, Signature};
 use leafsign_ledger::state::CLUSTER_VERSION;
+use leafsign_protocol::admin::{KeyUpdate, TeamSpec};
 use leafsign_testkit::cluster::{
     Cluster, ClusterBuilder, Node, expect_failure, get_previous_binary, wait_until,
 };
@@ -194,6 +195,32 @@ fn old_signers_and_commands_outlast_the_upgrade_of_the_replicas() {
     );
     let expected = format!("cluster version {CLUSTER_VERSION}");
     assert!(error.contains(&expected) && !error.contains("damaged"), "{error}");
+}
+
+#[test]
+#[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
+fn old_signers_refuse_what_lacks_an_approval() {
+    let (fixture, _) = upgrade_replicas();
+    let cluster = &fixture.cluster;
+    restart_node(cluster, cluster.get_signer(1));
+    let update = KeyUpdate { required_approvals: Some(1), ..KeyUpdate::default() };
+    fixture.runtime.block_on(cluster.create_client_for(1).update_key("key", &update)).unwrap();
+    let approver =
+        fixture.run_shell("leafsign cluster admin-token create --role approver --owner alice");
+    let old_client = cluster.create_client_for(0);
+    fixture.runtime.block_on(async {
+        assert!(old_client.list_tokens("admin").await.unwrap().len() > 1);
+        old_client.with_token(&approver).unwrap().get_key("key").await.unwrap();
+        let spec =
+            TeamSpec { name: "boot".into(), keys: vec!["key".into()], ..TeamSpec::default() };
+        let error = old_client.create_team(&spec).await.unwrap_err().to_string();
+        assert!(error.contains("awaits approval"), "{error}");
+    });
+    assert_eq!(fixture.post_message(0, "key", "id", b"a").get_error(), (403, "forbidden".into()));
+    assert_eq!(
+        fixture.post_message(1, "key", "id", b"a").get_error(),
+        (409, "approval_pending".into())
+    );
 }
 
 #[test]
