@@ -13,6 +13,7 @@ use leafsign_client::BatchRequest;
 use leafsign_ledger::backup::Backup;
 use leafsign_ledger::disk::read_checkpoint;
 use leafsign_lms::{HashFamily, KeyParams};
+use leafsign_protocol::operator::MAX_CHUNK_LEN;
 use leafsign_protocol::{TokenHash, decode};
 use leafsign_storage::{Archive, HistoryRequest, OsFileSystem, StorageOptions};
 use leafsign_testkit::ageing::{AgeOptions, age_cluster};
@@ -219,8 +220,10 @@ fn write_synthetic_backup(data_dir: &Path, output_directory: &Path) -> Result<()
     archive.wait_for_indexes()?;
     let reader = archive.create_reader();
     let read_range = |range: std::ops::Range<u64>, create_request: &dyn Fn(_) -> HistoryRequest| {
-        let chunks =
-            range.clone().step_by(1 << 20).map(|start| start..range.end.min(start + (1 << 20)));
+        let chunks = range
+            .clone()
+            .step_by(MAX_CHUNK_LEN)
+            .map(|start| start..range.end.min(start + MAX_CHUNK_LEN as u64));
         let parts = chunks.map(|chunk| reader.read_history(&create_request(chunk)));
         anyhow::Ok(parts.collect::<Result<Vec<_>, _>>()?.concat())
     };

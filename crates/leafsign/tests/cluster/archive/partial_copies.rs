@@ -2,6 +2,7 @@
 
 use leafsign_client::Signature;
 use leafsign_testkit::ageing::{AgeOptions, age_cluster};
+use leafsign_testkit::s3::S3Server;
 
 use super::*;
 
@@ -70,36 +71,62 @@ fn empty_replica_checks_signatures_without_the_history() {
     assert!(!log.contains("damaged"), "{log}");
 }
 
-#[test]
-fn restore_signs_before_its_records_have_arrived() {
-    // The archive then has a run of 128 MiB, and its first segment is the last to arrive.
-    let (fixture, mut signatures) = start_aged_ledger(0.0004);
-    let (cluster, node) = (&fixture.cluster, fixture.cluster.get_ledger(0));
-    fixture.run_shell("leafsign cluster backup --output-directory backup");
+/// Loses every disk, and restores the first from `location`. Returns whether that is a partial copy.
+fn restore_in_background(fixture: &Fixture, location: &str) -> bool {
+    let cluster = &fixture.cluster;
     cluster.ledgers.iter().for_each(Node::kill);
     cluster.ledgers.iter().for_each(Node::wipe_data);
-    let restore = format!(
-        "cluster restore --backup backup --in-background --data-dir {}",
-        node.data_dir.display()
-    );
-    assert_eq!(fixture.run_json(&restore)["in_background"], true);
-    cluster.ledgers.iter().for_each(Node::start);
+    let data_dir = cluster.get_ledger(0).data_dir.display();
+    let restore = format!("cluster restore --in-background --data-dir {data_dir} --backup");
+    let output = fixture.run_shell(&format!("leafsign --json {restore} '{location}'"));
+    serde_json::from_str::<serde_json::Value>(&output).unwrap()["in_background"] == true
+}
+
+fn recover_partial_replicas(fixture: &Fixture) {
+    fixture.cluster.ledgers.iter().for_each(Node::start);
     fixture.run_shell("leafsign recover --restored --stores-intact --yes");
-    cluster.wait_until_ready();
-    wait_for_advice(&fixture, "not a full copy yet: ledger-0, ledger-1, ledger-2.", 0);
+    fixture.cluster.wait_until_ready();
+    wait_for_advice(fixture, "not a full copy yet: ledger-0, ledger-1, ledger-2.", 0);
+}
+
+#[test]
+fn restore_signs_before_its_records_have_arrived_from_a_bucket() {
+    // The archive then has a run of 128 MiB, and its first segment is the last to arrive.
+    let ((fixture, mut signatures), server) = (start_aged_ledger(0.0004), S3Server::start());
+    let (node, url) = (fixture.cluster.get_ledger(0), server.get_store_url("backup"));
+    let backup = format!("leafsign cluster backup --output-directory '{url}'");
+    fixture.run_shell(&backup);
+    assert!(restore_in_background(&fixture, &url));
+    recover_partial_replicas(&fixture);
     sign_old_and_new(&fixture, &mut signatures, "new");
     assert!(!get_segment_path(node).exists());
-    fixture.assert_failure(
-        "leafsign cluster backup --output-directory backup",
-        1,
-        "not a full copy",
-    );
+    fixture.assert_failure(&backup, 1, "not a full copy");
 
     node.edit_config([("max_history_rate", (1 << 30).into())]);
     node.restart();
     wait_for_advice(&fixture, "not a full copy yet: ledger-1, ledger-2.", 1);
-    std::fs::remove_dir_all(fixture.get_path("backup")).unwrap();
+    server.kill();
     sign_old_and_new(&fixture, &mut signatures, "later");
+}
+
+#[test]
+fn backup_replaces_a_damaged_part_of_its_index() {
+    let (fixture, mut signatures) = start_aged_ledger(0.0004);
+    let backup = "leafsign cluster backup --output-directory backup";
+    fixture.run_shell(backup);
+    let part_path = "$(ls backup/access-* | head -n 1)";
+    fixture.run_shell(&format!("echo >> {part_path}"));
+    let verify = "leafsign cluster verify-backup --backup backup";
+    fixture.assert_failure(verify, 1, "the copy of the index");
+    fixture.run_shell(&format!("rm {part_path}"));
+    let restore = "env -u LEAFSIGN_OPERATOR_CONFIG leafsign cluster restore --in-background";
+    let output = fixture.run_shell(&format!("{restore} --backup backup --data-dir whole 2>&1"));
+    assert!(output.contains("copying the whole generation first"), "{output}");
+
+    fixture.run_shell(&format!("{backup} && {verify}"));
+    assert!(restore_in_background(&fixture, "backup"));
+    recover_partial_replicas(&fixture);
+    sign_old_and_new(&fixture, &mut signatures, "new");
 }
 
 #[test]
