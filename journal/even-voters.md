@@ -43,6 +43,22 @@ With fewer than three replicas, the schedule alters no memory: two cannot tell w
 
 An unknown region allows no tie. Release 0.4.0 refuses unknown fields, so `cluster init` leaves the list out for the layouts that it runs.
 
+A name can change between two configurations. So a replica that learns a new slot gives it the name that it knows for the slots beside it.
+
+## Which region holds a store
+
+The rule assumes that each head is in its replica's region, but no file states a store's region. The default took the stores in the order of the list.
+So a growth from three to six with appended stores moved heads to other regions, and the status still listed the loss of a region as survived.
+
+| option | result |
+|---|---|
+| A region for each store in the spec | Rejected: every existing spec has a plain list, and would keep the fault. |
+| The order of the slots, not of the file | Rejected: it is right for appended stores, and wrong for the manual's interleaved ones. |
+| A store stays in the region whose head it holds, and only new ones go by their order | Kept. `authority/heads.toml` records the result, so that `cluster init` and an interrupted `cluster apply` repeat it. |
+
+The order of new stores can still be wrong, so the status measures. It takes each replica's fastest read of each record, which load does not raise.
+On one machine it can tell nothing; only unit tests with stated times cover it.
+
 ## One copy of an entry per region
 
 The leader's direct streams would carry each entry twice to each remote region. It now sends an append to one follower there, which passes it on before its own fsync.

@@ -38,6 +38,9 @@ One raise of one ceiling is enough to show a reuse, so the ceiling is a flag. Th
 | Three to four | one restore | 145,791 | safe |
 | Three to one, and back to three, also during the joint step | one restore | 198,220 | safe |
 | One to three, and back | two restores, the first while one store holds the final membership | 539,316 | safe |
+| Three stores to one other | two restores | 5,429,459 | safe |
+| Three to one, and then to two | one restore | 202,212 | safe |
+| One of three replaced | one store emptied or overwritten by a copy; one restore | 3,038,880 | safe |
 | A refill | one store emptied or overwritten by a copy; one restore | 191,391 | safe |
 
 Ten mutants each reuse a leaf: no joint step, a step before the acceptance, acknowledgements that outlast their revision, a write to a claimed record, an ID without its nonce or without its URL,
