@@ -21,6 +21,8 @@ These figures were measured on release 0.4.0, on synthetic histories. **The chan
 | A run's listing | From the end of the oldest generation's pages | The objects of `--keep-days`, and of at most one more page |
 | The scrub | At most 8 MiB a second | A pass of 5 TB and its index takes about 9 days |
 | `/metrics` | 1,000 keys | 15,000 series |
+| Checksums | Pages of 32 segments, which are read on demand and written only after a change | At most 30 KB in a checkpoint and in a start |
+| `archive-index-tail` and `archive-checksums` | Compared with the file first | An idle checkpoint writes neither |
 
 The rule for checkpoints counts bytes, and does not ask whether anything has changed. Every entry changes the state's clock, and a checkpoint also compares the replicas' memory (D4), so none is needless.
 A small state keeps its 10 s. A large idle one finds altered memory up to an hour later; the checks of each decision are unchanged.
@@ -29,8 +31,7 @@ Every generation needs the first page, so its loss must not cost them all. The n
 
 ## What still grows
 
-- **`archive-checksums`** is still written and loaded whole. Pages of 64 segments that are read on demand are built and tested, but not merged.
-- Each checkpoint rewrites `archive-index-tail`, which can exceed 1 MB, even if it is unchanged.
+- Each raise of a ceiling merges and encodes the stores' whole record on the leader's replica thread. Beside 99,990 keys a quiet team's p99 was 39 ms instead of 8 (one run, dev build, busy machine); that this record was the cause is a guess.
 - A start lists the data directory several times, and each run of a backup in a directory lists that twice.
 - A backup's run copies its list of pieces in memory (5 MB at 5 TB), and decodes the state once.
 - `/metrics` and the status visit every key.

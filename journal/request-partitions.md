@@ -42,17 +42,18 @@ The manual has the figures at ten years. Against the targets:
 | 100,000/s over 64 keys | Missed with the scaled budget: 48,000/s. With the default budget, which the thinned keys fit in, 103,000/s. |
 | p99 within 5 ms of a new ledger's | Missed: 77 against 10 ms, and 17 ms in the run with the default budget |
 | 8 GB of memory | Not measured at full size. The largest RSS was 1.6 GB, with one full key. |
-| A quiet team's p99 at most doubles beside old retries | Not shown |
+| A quiet team's p99 at most doubles beside old retries | Missed at 32,000 retries a second: 2.6 times. New requests at that rate cost it more, 4.5 times, so the index is probably not the cause. Met at 12,500 a second (5.3 and 8.1 ms; dev build, busy machine). |
 
 The applier's CPU time does not explain the misses: 6.6 µs per binding would allow 150,000/s. It waits for the reads, and three replicas read about 100 MB/s each from the disk that also took their logs' syncs.
 That the disk was the limit is a guess; no run had a disk per replica. The changes were not timed one by one.
 
 The first `retry-run` gave a quiet p99 of 23 and 126 ms without and with retries on release 0.4.0, and of 24 and 83 ms on this one (one run each, busy machine, dev build against a release build).
-It retried mostly the latest chunk, which a replica assumes to be in the page cache, so it hardly reached the read pool. The corrected program needs over 70 s, and all six of its runs hit the benchmark's timeout of 70 s before that row had ended.
+It retried mostly the latest chunk, which a replica assumes to be in the page cache, so it hardly reached the read pool. Six runs of the corrected program then hit a timeout of 70 s, which looked like a stall of the read pool.
+It was the set-up, which waited for two checkpoints of each replica in turn, so for a minute. [The manual](../docs/request-index.md#figures) has the figures.
 
 ## What is left
 
 - The applier waits for the page reads of new requests. It could start those of the next entries first.
 - A full run keeps its filters on disk, so the index grows from about 26 to 29 bytes per binding.
-- At the start, a run with a damaged footer still discards all later runs, which at that age takes days to rebuild.
-- `age-ledger` has not been compared with a real fill. A real one reaches its first partition only at 32 GiB per replica.
+- A start rebuilds a missing run, or one with a damaged footer, by itself. If one of its records is damaged too, it still discards all later runs, which at that age takes days.
+- `age-ledger` has not been compared with a real fill. `aged-run --real` does that, but its one run of 45 million bindings ended at the stand-ins' limit of logins. A real fill reaches its first partition only at 32 GiB per replica.

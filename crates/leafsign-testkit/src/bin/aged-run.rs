@@ -27,8 +27,9 @@ struct Args {
     binary: PathBuf,
     #[command(flatten)]
     age: AgeOptions,
-    /// Bind that many requests instead, to check the synthetic history against a real one
-    #[arg(long = "real")]
+    /// Bind that many requests instead, to check the synthetic history against a real one. A fill
+    /// would reach the stand-ins' limit of logins.
+    #[arg(long = "real", requires = "has_static_tokens")]
     is_real: bool,
     /// Leave out the rows of the new ledger
     #[arg(long = "only-aged", action = clap::ArgAction::SetFalse)]

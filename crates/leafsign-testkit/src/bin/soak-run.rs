@@ -62,7 +62,11 @@ enum Fault {
 fn main() -> Result<()> {
     let args = Args::parse();
     leafsign_testkit::raise_open_file_limit();
-    let cluster = ClusterBuilder::new(&args.binary).signer_count(args.signer_count).start();
+    // The ageing waits for checkpoints, whose interval grows with the state. Its restart restores the default.
+    let builder =
+        ClusterBuilder::new(&args.binary).ledger_toml("timing.checkpoint_interval_ms = 250");
+    let cluster = builder.signer_count(args.signer_count).start();
+    cluster.ledgers.iter().for_each(|it| it.edit_config([("timing", toml::Table::new().into())]));
     let (runtime, client) = (Runtime::new()?, cluster.create_client());
     let run_command = |line: String| cluster.run_command(line.split_whitespace());
     // Its trees are short, so most retries need leaf hashes that the ledger has deleted.
