@@ -38,7 +38,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [A quiet team beside a flood](quiet-teams.md): where its requests waited.
 - [Six replicas, two per region](even-voters.md).
 - [Changing the replicas of a running cluster](replica-changes.md).
-- [Changing the stores by joint majorities](store-changes.md): modelled, not built.
+- [Changing the stores by joint majorities](store-changes.md): one protocol for moves and refills.
+- [Release day on six signers](release-day.md), on one machine and on eighteen.
 
 ## Storage, stores and backups
 
@@ -57,7 +58,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Compact records, packed requests and the applier](compact-records.md).
 - [Periodic work that grew with the history or the keys](periodic-work.md).
 - [Resuming a catch-up](catch-up-resumption.md).
-- [Voting before the history has arrived](partial-copies.md): modelled, not built.
+- [Voting before the history has arrived](partial-copies.md): partial copies, and restores in the background.
+- [Leaf hashes outside the archive](leaf-hashes.md), deleted with their spent tree.
 
 ## Links
 
@@ -83,6 +85,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Building trees in advance](prebuilt-trees.md).
 - [The signer against its roofline](signer-roofline.md), with built trees.
 - [Refusing requests before the HTTP library](shedding.md).
+- [Overload from each kind of plain client](plain-clients.md).
+- [Signer pools](signer-pools.md), and clients that use every address.
 
 ## Clients and operators
 
@@ -98,6 +102,10 @@ Each entry records one design decision: the problem, the options with their numb
 - [Revocations that survive a restored authority](revocations.md).
 - [Signing a stream of millions of messages](bulk-signing.md).
 - [Unsealing on call, and public keys while sealed](sealed-reads.md).
+- [Approvals](approvals.md): who approves, what an approval covers, and restores.
+- [Any number of logins in a bounded state](login-tickets.md).
+- [Rotating the key-encryption key](key-encryption-rotation.md).
+- [The audit stream](audit-stream.md): a cursor that survives restores.
 
 ## Checks and reviews
 
