@@ -54,3 +54,15 @@ A new fault starts a move, makes random stores refuse the record within 250 ms, 
 The checker requires each signed leaf to be reserved by a quorum of the latest accepted membership, and no record's revision to fall.
 
 It found that a member whose record of format 2 had missed the upgrade and a change was overwritten with a lower ceiling. No majority had accepted the higher one, so no leaf was at risk; the write now merges it.
+
+After that fix, no seed failed:
+
+| seeds | option | joint memberships | restores | restores that adopted a joint membership |
+|---|---|---|---|---|
+| 10,000 to 10,899 | none | 435 | 320 | 24 |
+| 5,000 to 5,999 | `--all-layouts` | 639 | 422 | 67 |
+| 500 to 1,299 | `--member-changes` | 314 | 291 | 13 |
+
+Of 4,800 earlier seeds, six more had failed by errors of the simulated operator. Five times it configured a set of which no store held the joint membership yet, and ignored the refusal that named the other.
+
+**Open:** a move ends only once every replica has moved its head, and no replica is removed before that. So a machine that is lost during a move needs `cluster replace`.
