@@ -103,8 +103,23 @@ fn quota_and_rate_limit_hold_across_signers() {
                 request_id: None,
                 message: vec![prefix, signer_index, index].into(),
             };
-            let requests: Vec<_> = (0..100).map(create_request).collect();
-            fixture.runtime.block_on(client.sign_batch_unverified("key", &requests)).result.unwrap()
+            let mut requests: Vec<_> = (0..100).map(create_request).collect();
+            let mut results = Vec::new();
+            // A signer that has resent a request cannot tell its outcome, so the caller repeats it.
+            wait_until("every request has a definite outcome", || {
+                let reply =
+                    fixture.runtime.block_on(client.sign_batch_unverified("key", &requests));
+                for (request, result) in
+                    std::mem::take(&mut requests).into_iter().zip(reply.result.unwrap())
+                {
+                    match result.as_ref().err().and_then(|error| error.get_code()) {
+                        Some(ErrorCode::Unavailable) => requests.push(request),
+                        _ => results.push(result),
+                    }
+                }
+                requests.is_empty().then_some(())
+            });
+            results
         });
         let errors: Vec<_> = results.filter_map(Result::err).collect();
         assert!(errors.iter().all(|error| error.get_code() == Some(expected_code)), "{errors:?}");
