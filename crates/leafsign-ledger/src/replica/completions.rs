@@ -239,6 +239,11 @@ impl Replica {
                 let request = Request::ReportLostTree(tree_id);
                 self.propose(Proposer::Replica, request, None, NODE_TIMEOUT);
             }
+            JobOutput::SliceCreated { job_id, upload } => {
+                if let Some(leader) = self.get_leader() {
+                    leader.collect_slice(job_id, upload);
+                }
+            }
             JobOutput::Certified(certificates) => {
                 if let Some((tree_id, _)) = certificates.iter().find(|(_, it)| it.is_none()) {
                     self.scrub.record_unreadable_tree(self.now.monotonic, *tree_id);

@@ -61,8 +61,10 @@ impl Replica {
                 return self.answer_heartbeat(to, heartbeat, actions);
             }
             SignerMessage::SubmitJob { job_id, nodes } => {
-                if let Some(leader) = self.get_leader() {
-                    leader.collect_tree_job(job_id, nodes);
+                // If the queue is full, the claim times out and another signer builds the slice.
+                if let Some(nodes) = self.get_leader().and_then(|it| it.accept_nodes(job_id, nodes))
+                {
+                    self.start_job(nodes.create_job(), actions);
                 }
                 return;
             }

@@ -26,6 +26,8 @@ pub enum JobQueueKind {
     Tree,
     /// Certification, and the recomputing of disputed leaves.
     Hash,
+    /// The subtree roots of the slices that signers have built.
+    Slice,
     /// Replies that describe keys, teams and the replica.
     Describe,
     /// Audit searches.
@@ -139,6 +141,10 @@ pub enum JobOutput {
     TreeReadFailed(TreeId),
     /// This tree has unspent leaves, and no intact record of the archive gives its root.
     TreeLost(TreeId),
+    SliceCreated {
+        job_id: leafsign_protocol::signer::TreeJobId,
+        upload: Bytes,
+    },
     /// A tree has no certificate if the applied state does not allow one yet.
     Certified(Vec<(TreeId, Option<Bytes>)>),
     /// `next_cursor` is `None` after the last key.
@@ -208,9 +214,10 @@ pub enum JobOutput {
 }
 
 impl JobQueueKind {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Tree,
         Self::Hash,
+        Self::Slice,
         Self::Describe,
         Self::Search,
         Self::Export,
@@ -224,7 +231,7 @@ impl JobQueueKind {
     pub fn get_thread_count(self) -> usize {
         match self {
             Self::Export => 4,
-            Self::Scrub | Self::Fetch | Self::Checkpoint | Self::Idle => 1,
+            Self::Slice | Self::Scrub | Self::Fetch | Self::Checkpoint | Self::Idle => 1,
             _ => 2,
         }
     }
@@ -233,7 +240,7 @@ impl JobQueueKind {
     pub fn get_capacity(self) -> usize {
         match self {
             Self::Tree | Self::Export => 4096,
-            Self::Describe => 1024,
+            Self::Describe | Self::Slice => 1024,
             Self::Hash | Self::Build => 64,
             // The replica queues these itself.
             Self::Search | Self::Scrub | Self::Fetch | Self::Idle => self.get_thread_count(),

@@ -10,6 +10,7 @@
 mod applier;
 mod apply_queue;
 mod audit;
+mod built_nodes;
 mod certificate_hashing;
 mod checkpoints;
 mod computed_summaries;
@@ -41,6 +42,7 @@ use leafsign_protocol::Mark;
 
 pub use self::applier::{Applier, ApplyOutput, ApplyTask, Read};
 pub use self::apply_queue::ApplyQueue;
+pub use self::built_nodes::BuiltNodes;
 pub use self::decoded_entries::DecodedEntry;
 pub use self::describe::AdminQuery;
 pub use self::jobs::{

@@ -18,7 +18,7 @@ use crate::replica::messages::Request;
 use crate::state::{
     Answer, Decision, HashedTrees, Origin, Seal, SliceId, StateDigest, WrappingKeyId,
 };
-use crate::work::{AppliedSummary, LeafTask, SliceCheck, TreeCursor};
+use crate::work::{AppliedSummary, BuiltNodes, LeafTask, SliceCheck, TreeCursor};
 use crate::{KeyEncryptionKey, ReplicaError};
 
 /// What the replica knows of the whole cluster, for the leader's periodic decisions.
@@ -116,8 +116,12 @@ impl Leader {
         self.trees.assign_tree_jobs(now, state, key_encryption_key, held_jobs, capacity)
     }
 
-    pub fn collect_tree_job(&mut self, job_id: TreeJobId, nodes: Bytes) {
-        self.trees.collect_tree_job(&mut self.uploads, job_id, nodes);
+    pub fn accept_nodes(&mut self, job_id: TreeJobId, nodes: Bytes) -> Option<BuiltNodes> {
+        self.trees.accept_nodes(self.entry.get_now().monotonic, job_id, nodes)
+    }
+
+    pub fn collect_slice(&mut self, job_id: TreeJobId, upload: Bytes) {
+        self.trees.collect_slice(&mut self.uploads, job_id, upload);
     }
 
     pub fn list_trees_to_certify(&mut self, summary: &AppliedSummary) -> Vec<TreeId> {

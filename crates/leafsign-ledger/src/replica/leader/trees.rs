@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leafsign_flow::StageMetrics;
+use leafsign_protocol::TreeId;
 use leafsign_protocol::signer::{BUSY_JOB_CAPACITY, TreeJob, TreeJobId};
-use leafsign_protocol::{TreeId, encode};
 
 use super::entry::EntryBuilder;
 use super::prebuilding::Prebuilding;
 use super::uploads::Uploads;
-use crate::state::{Decision, Key, KeyIndex, LedgerState, SliceLayout, TreeUpload};
-use crate::work::AppliedSummary;
+use crate::state::{Decision, Key, KeyIndex, LedgerState, SliceLayout};
+use crate::work::{AppliedSummary, BuiltNodes};
 use crate::{KeyEncryptionKey, ReplicaError};
 
 /// Idle cores build one tree and this much traffic beyond the frontier. What is not urgent of that
@@ -192,20 +192,27 @@ impl TreeWork {
         Ok(jobs)
     }
 
-    pub fn collect_tree_job(&mut self, uploads: &mut Uploads, job_id: TreeJobId, nodes: Bytes) {
+    /// Returns what computes the roots of a builder's `nodes`, if their slice is still needed.
+    pub fn accept_nodes(
+        &mut self,
+        now: Duration,
+        job_id: TreeJobId,
+        nodes: Bytes,
+    ) -> Option<BuiltNodes> {
+        let claim = self.claims.get_mut(&job_id)?;
+        let Claim { layout, identifier, slice_index, has_result, .. } = *claim;
+        (nodes.len() == layout.get_nodes_len() && !has_result).then(|| {
+            claim.renewed_at = now;
+            BuiltNodes { job_id, layout, identifier, slice_index, nodes }
+        })
+    }
+
+    /// `upload` is the result of [`BuiltNodes::create_job`].
+    pub fn collect_slice(&mut self, uploads: &mut Uploads, job_id: TreeJobId, upload: Bytes) {
         let Some(claim) = self.claims.get_mut(&job_id) else { return };
-        if nodes.len() == claim.layout.get_nodes_len()
-            && !std::mem::replace(&mut claim.has_result, true)
-        {
-            let slices =
-                vec![claim.layout.create_slice(claim.identifier, claim.slice_index, nodes)];
-            let upload = encode(&TreeUpload { top_summary_nodes: Bytes::new(), slices });
-            uploads.add_slice(
-                claim.key_index,
-                job_id.tree_id.tree_index,
-                claim.slice_index,
-                upload,
-            );
+        if !std::mem::replace(&mut claim.has_result, true) {
+            let tree_index = job_id.tree_id.tree_index;
+            uploads.add_slice(claim.key_index, tree_index, claim.slice_index, upload);
         }
     }
 
