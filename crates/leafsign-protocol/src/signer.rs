@@ -13,7 +13,7 @@ use leafsign_lms::{KeyParams, TreeParams, TreeSecret};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-pub use self::packed::{RequestFields, preload_requests};
+pub use self::packed::RequestFields;
 use crate::admin::{AdminReply, AdminRequest, TokenRole};
 use crate::certificates::RevokedCertificates;
 use crate::packing::PackedList;

@@ -14,7 +14,6 @@ use std::sync::Arc;
 
 use leafsign_protocol::is_mutant;
 use leafsign_protocol::request_id::quote_request_id;
-use leafsign_protocol::signer::preload_requests;
 use serde::{Deserialize, Serialize};
 
 use super::LedgerState;
@@ -83,10 +82,9 @@ impl LedgerState {
     /// a new leaf can then be [`Lookup::Deferred`]. Returns true only if none has a binding.
     pub fn prepare_lookups<'a>(
         &self,
-        items: impl Iterator<Item = &'a SignItem> + Clone,
+        items: impl Iterator<Item = &'a SignItem>,
         archive: &mut Archive,
     ) -> Result<bool, StorageError> {
-        preload_requests(items.clone().map(SignItem::get_fields));
         archive.prepare_lookups(items.flat_map(|item| self.plan_lookups(item)))
     }
 

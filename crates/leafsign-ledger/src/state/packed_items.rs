@@ -10,7 +10,7 @@ const HAS_CREDENTIAL: u8 = 1;
 const HAS_TEAM_AND_KEY: u8 = 2;
 
 impl SignItem {
-    pub(super) fn get_fields(&self) -> RequestFields<&RequestId, &Attributes> {
+    fn get_fields(&self) -> RequestFields<&RequestId, &Attributes> {
         let Self { ref request_id, is_id_quoted, message_digest, ref annotations, .. } = *self;
         RequestFields { request_id, is_id_quoted, message_digest, annotations }
     }

@@ -46,20 +46,6 @@ impl RequestFields<&RequestId, &Attributes> {
     }
 }
 
-/// Loads `requests` into the CPU's cache. A list that another core has written costs several misses per
-/// request, and they overlap only in a loop as short as this one.
-#[inline]
-pub fn preload_requests<'a>(
-    requests: impl Iterator<Item = RequestFields<&'a RequestId, &'a Attributes>>,
-) {
-    let load_ends = |bytes: &[u8]| bytes.first().unwrap_or(&0) ^ bytes.last().unwrap_or(&0);
-    std::hint::black_box(requests.fold(0, |sum, fields| {
-        sum ^ load_ends(fields.request_id.as_bytes())
-            ^ load_ends(&fields.message_digest.0)
-            ^ load_ends(fields.annotations.as_encoded())
-    }));
-}
-
 impl RequestFields<RequestId, Attributes> {
     /// Reverses [`RequestFields::pack`], and also returns its `flags`.
     #[inline]
@@ -89,8 +75,7 @@ impl RequestFields<RequestId, Attributes> {
 }
 
 impl SignRequest {
-    #[inline]
-    pub fn get_fields(&self) -> RequestFields<&RequestId, &Attributes> {
+    fn get_fields(&self) -> RequestFields<&RequestId, &Attributes> {
         let Self { ref request_id, is_id_quoted, message_digest, ref annotations, .. } = *self;
         RequestFields { request_id, is_id_quoted, message_digest, annotations }
     }

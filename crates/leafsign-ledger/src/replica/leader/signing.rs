@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 use foldhash::fast::FixedState;
 use leafsign_protocol::http::ANY_HSS_KEY;
 use leafsign_protocol::limits::{check_name, check_request_id};
-use leafsign_protocol::signer::{SignRequest, SignerCommand, preload_requests};
+use leafsign_protocol::signer::{SignRequest, SignerCommand};
 use leafsign_protocol::{DeviceProfile, Refusal, TeamId};
 
 use super::Leader;
@@ -58,7 +58,6 @@ impl Leader {
             self.entry.answer(origin, Answer::StaleFencingToken);
             return None;
         }
-        preload_requests(requests.iter().map(SignRequest::get_fields));
         let mut grants = Vec::new();
         let create_item = |request| {
             let (grant, verdict) = match self.authorize_with_cache(request, &mut grants) {
