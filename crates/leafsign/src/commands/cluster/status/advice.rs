@@ -8,7 +8,9 @@ use leafsign_protocol::operator::{
 use leafsign_protocol::signer::Readiness;
 use leafsign_protocol::{LogPosition, Slot};
 
-use super::archive::{describe_partial_copies, describe_unverified_archive};
+use super::archive::{
+    describe_missing_source, describe_partial_copies, describe_unverified_archive,
+};
 use super::{ReplicaRow, State};
 use crate::commands::cluster::lost_records::describe_lost_records;
 
@@ -63,8 +65,8 @@ fn assess_quorum(
     let slots = replicas.iter().map(|row| row.slot);
     let idle: Vec<_> =
         slots.filter(|slot| !is_voting(statuses, *slot)).map(|slot| slot.to_string()).collect();
-    let (fault, stall) =
-        (describe_store_fault(stores).or(describe_head_fault(statuses)), describe_stall(statuses));
+    let fault = describe_store_fault(stores).or(describe_head_fault(statuses));
+    let stall = describe_missing_source(statuses).or(describe_stall(statuses));
     if statuses.iter().any(|status| status.readiness == Readiness::Ready) {
         if let Some(advice) = fault.or(stall).or(describe_unverified_archive(statuses)) {
             return (State::Degraded, Some(advice));

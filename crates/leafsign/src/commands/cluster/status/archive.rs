@@ -1,19 +1,46 @@
 //! What the operator should know about partial archives, and the verification of an unanchored prefix.
 
-use leafsign_protocol::operator::{ArchiveVerification, ReplicaStatus, Role};
+use leafsign_protocol::operator::{ArchiveVerification, ReplicaStatus, Role, StalledStage};
+use leafsign_protocol::signer::Readiness;
 
 /// Returns advice while a replica takes part without the old history.
 pub fn describe_partial_copies(statuses: &[&ReplicaStatus]) -> Option<String> {
-    let partial = statuses.iter().filter(|it| it.catch_up.0.is_some() && it.role != Role::Detached);
+    Some(format!(
+        "not a full copy yet: {}. Such a replica votes, and fetches the old history in the background. \
+         Replace no other replica's disk until it has finished.",
+        format_partial_copies(statuses)?
+    ))
+}
+
+/// Returns advice if a partial copy takes part or waits for records, and has no source.
+pub fn describe_missing_source(statuses: &[&ReplicaStatus]) -> Option<String> {
+    let is_ready = |status: &ReplicaStatus| status.readiness == Readiness::Ready;
+    let has_source = statuses.iter().any(|status| match status.catch_up.0 {
+        // A restored replica that reads its backup is its own source.
+        Some(catch_up) => is_partial_copy(status) && catch_up.source == status.id.slot,
+        None => is_ready(status),
+    });
+    let needs_source = statuses.iter().any(|status| {
+        is_partial_copy(status)
+            && (is_ready(status) || status.stall.0 == Some(StalledStage::Applier))
+    });
+    let names = format_partial_copies(statuses).filter(|_| needs_source && !has_source)?;
+    Some(format!(
+        "no full copy of the history is ready, so {names} cannot fetch the old records, and requests that need \
+         them fail. Start or reconnect any missing replica on its own disk. If every full copy is lost, or was \
+         restored from a snapshot or a backup, see \"If no full copy is left\" in docs/partial-copies.md."
+    ))
+}
+
+fn is_partial_copy(status: &ReplicaStatus) -> bool {
+    status.catch_up.0.is_some() && status.role != Role::Detached
+}
+
+fn format_partial_copies(statuses: &[&ReplicaStatus]) -> Option<String> {
+    let partial = statuses.iter().filter(|status| is_partial_copy(status));
     let mut names = Vec::from_iter(partial.map(|status| status.id.slot.to_string()));
     names.sort_unstable();
-    (!names.is_empty()).then(|| {
-        format!(
-            "not a full copy yet: {}. Such a replica votes, and fetches the old history in the background. \
-             Replace no other replica's disk until it has finished.",
-            names.join(", ")
-        )
-    })
+    (!names.is_empty()).then(|| names.join(", "))
 }
 
 /// Returns advice while a replica defers the requests of the keys in the prefix.
@@ -63,4 +90,52 @@ fn list_verifications<'a>(
     statuses: &'a [&ReplicaStatus],
 ) -> impl Iterator<Item = (&'a ReplicaStatus, &'a ArchiveVerification)> {
     statuses.iter().filter_map(|status| Some((*status, status.archive_verification.0.as_ref()?)))
+}
+
+#[cfg(test)]
+mod tests {
+    use leafsign_protocol::Slot;
+    use leafsign_protocol::operator::CatchUpStatus;
+
+    use super::*;
+    use crate::commands::cluster::status::ClusterStatus;
+    use crate::commands::cluster::status::tests::create_row;
+
+    const MISSING_SOURCE: &str = "no full copy of the history is ready";
+
+    /// `sources` has the source of each partial copy, by slot.
+    fn get_advice(sources: [Option<u8>; 3], edit: fn(&mut ReplicaStatus)) -> String {
+        let rows = (0..).zip(sources).map(|(slot, source)| {
+            create_row(slot, |status| {
+                status.catch_up.0 = source.map(|source| CatchUpStatus {
+                    source: Slot(source),
+                    copied_len: 1,
+                    total_len: 2,
+                });
+                edit(status)
+            })
+        });
+        ClusterStatus::combine(rows.collect()).advice.unwrap()
+    }
+
+    #[test]
+    fn reports_partial_copies_that_have_only_each_other_as_sources() {
+        let advice = get_advice([Some(1), Some(2), Some(0)], |_| {});
+        assert!(advice.starts_with(MISSING_SOURCE), "{advice}");
+        for sources in [[None, Some(0), Some(0)], [Some(0); 3]] {
+            let advice = get_advice(sources, |_| {});
+            assert!(advice.starts_with("not a full copy yet"), "{sources:?}: {advice}");
+        }
+    }
+
+    #[test]
+    fn reports_a_partial_copy_that_stalls_beside_restored_full_copies() {
+        let advice = get_advice([None, None, Some(0)], |status| {
+            status.readiness = Readiness::NotReady;
+            status.stall.0 = status.catch_up.0.map(|_| StalledStage::Applier);
+        });
+        assert!(advice.starts_with(MISSING_SOURCE), "{advice}");
+        let advice = get_advice([None, None, Some(0)], |it| it.readiness = Readiness::NotReady);
+        assert!(advice.starts_with("the replicas are starting"), "{advice}");
+    }
 }
