@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::manifest::{Hash, compute_hash, matches_name};
 use super::{Backup, BackupStore, Result};
-use crate::storage::{IndexListing, ListedFile, StorageError, decode_document, encode_document};
+use crate::storage::{
+    IndexFileVerifier, IndexListing, ListedFile, StorageError, decode_document, encode_document,
+};
 
 /// It sorts before the records, so that the runs of a continuous backup list none of these objects.
 const PREFIX: &str = "access-";
@@ -160,13 +162,28 @@ impl Backup {
         Ok(())
     }
 
-    /// Returns the names of the index's parts that differ from their hashes. It skips the missing ones,
-    /// as a live backup replaces its index.
+    /// Returns the names of the index's parts that differ from their hashes, and a pattern for the parts of
+    /// each file that was already damaged on the replica. It skips the missing parts, as a live backup
+    /// replaces its index.
     pub fn list_damaged_index_parts(&self) -> Result<BTreeSet<String>> {
+        let index = StoredIndex::read_list(&*self.store)?.unwrap_or_default();
         let mut names = BTreeSet::new();
-        for name in StoredIndex::read_list(&*self.store)?.unwrap_or_default().list_part_names() {
-            let bytes = self.store.read_object(&name, None)?;
-            names.extend(bytes.is_some_and(|bytes| !matches_name(&name, &bytes)).then_some(name));
+        for ListedFile { id, name: file_name, .. } in &index.listing.files {
+            let mut verifier = Some(IndexFileVerifier::new(file_name));
+            for name in index.parts.get(id).into_iter().flatten().map(|it| it.format_name(*id)) {
+                match self.store.read_object(&name, None)? {
+                    Some(bytes) if matches_name(&name, &bytes) => {
+                        verifier.iter_mut().for_each(|verifier| verifier.append_bytes(&bytes))
+                    }
+                    bytes => {
+                        verifier = None;
+                        names.extend(bytes.map(|_| name));
+                    }
+                }
+            }
+            if verifier.is_some_and(|verifier| !verifier.is_intact()) {
+                names.insert(format!("{PREFIX}{id:016x}-*"));
+            }
         }
         Ok(names)
     }

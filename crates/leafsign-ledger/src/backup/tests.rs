@@ -1,3 +1,4 @@
+mod index;
 mod pages;
 
 use fastrand::Rng;

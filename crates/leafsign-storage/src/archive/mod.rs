@@ -47,9 +47,9 @@ pub use self::block_hashes::{
 use self::checksums::Checksums;
 use self::frame::Anchor;
 pub use self::frame::{HistoryHash, get_whole_records_len};
-pub use self::index::PlannedLookup;
 use self::index::partition::HashRange;
 use self::index::{Catalog, RequestIndex};
+pub use self::index::{IndexFileVerifier, PlannedLookup};
 pub use self::index_check::{IndexCheck, IndexCheckStep};
 pub use self::partial::{FetchLimits, PartialCopy};
 pub use self::reader::ArchiveReader;

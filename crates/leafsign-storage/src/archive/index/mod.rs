@@ -66,7 +66,7 @@ use self::read_pool::ReadPool;
 use self::recent::{CHUNKS_PER_GENERATION, RecentFilter};
 use self::result_cache::ResultCache;
 pub use self::run::{Run, parse_file_name, remove_other_files};
-pub use self::run_file::{FILE_HEADER_LEN as RUN_HEADER_LEN, RunFile};
+pub use self::run_file::{FILE_HEADER_LEN as RUN_HEADER_LEN, IndexFileVerifier, RunFile};
 pub use self::tail::TailIndex;
 use self::terms::{Request, TermHasher, ZONE_LEN, mix_bits};
 pub use self::view::IndexView;

@@ -48,6 +48,16 @@ pub struct FrameReader<'a> {
     read_len: usize,
 }
 
+/// Verifies a copy of a file, whose bytes arrive in order and in parts of any length.
+pub struct IndexFileVerifier {
+    name: String,
+    /// Of the first byte of `pending`.
+    position: u64,
+    /// The start of the header, or of a frame.
+    pending: Vec<u8>,
+    has_failed: bool,
+}
+
 impl RunFile {
     /// Returns the file and its footer. Another version is `UnsupportedVersion`.
     pub fn open(file_system: &dyn FileSystem, name: &str) -> Result<(Self, Vec<u8>)> {
@@ -250,6 +260,41 @@ impl<'a> FrameReader<'a> {
         self.unread.start += len;
         self.read_len = (2 * self.read_len).min(MAX_READ_LEN);
         Ok(())
+    }
+}
+
+impl IndexFileVerifier {
+    pub fn new(name: &str) -> Self {
+        Self { name: name.to_owned(), position: 0, pending: Vec::new(), has_failed: false }
+    }
+
+    pub fn append_bytes(&mut self, bytes: &[u8]) {
+        if self.has_failed {
+            return;
+        }
+        self.pending.extend_from_slice(bytes);
+        let mut rest = &mut self.pending[..];
+        while let Some(len) = match self.position {
+            0 => Some(FILE_HEADER_LEN as usize),
+            _ => get_frame_len(rest),
+        } && let Some(part) = rest.split_off_mut(..len)
+        {
+            self.has_failed |= match self.position {
+                0 => decode_document(&self.name, FORMAT_VERSION, part).is_err(),
+                position => {
+                    mask_checksum(part, &self.name, position);
+                    Frame::decode(part, position).is_err()
+                }
+            };
+            self.position += len as u64;
+        }
+        let rest_len = rest.len();
+        self.pending.drain(..self.pending.len() - rest_len);
+    }
+
+    /// Returns whether the bytes so far are a header and whole frames, all with their checksums.
+    pub fn is_intact(&self) -> bool {
+        !self.has_failed && self.pending.is_empty()
     }
 }
 

@@ -1,0 +1,59 @@
+//! The backup's copy of a replica's index.
+
+use leafsign_protocol::decode;
+
+use super::*;
+use crate::storage::{BindingRecord, HistoryRequest, IndexListing};
+
+const RUN_NAME: &str = "archive-index-00000000-00000016";
+/// Shorter than a frame, so that frames cross the parts.
+const PART_LEN: u64 = 100;
+
+fn create_archive(disk: &MemoryFileSystem) -> Archive {
+    let options = StorageOptions { archive_segment_len: SEGMENT_LEN, ..Default::default() };
+    let mut archive = Archive::open(Arc::new(disk.clone()), &options, 0).unwrap();
+    while archive.len() < 5 * SEGMENT_LEN {
+        let binding = BindingRecord {
+            team_id: 1,
+            key_id: 2,
+            leaf_index: archive.len(),
+            wall_time_ms: 0,
+            message_digest: [0; 32],
+            request_id: archive.len().to_string().into(),
+            attribution: None,
+        };
+        archive.append_binding(&binding).unwrap();
+    }
+    archive.wait_for_indexes().unwrap();
+    archive
+}
+
+fn copy_index(archive: &Archive) -> Backup {
+    let backup = Backup { segment_len: PART_LEN, ..open_backup(&MemoryFileSystem::new()).unwrap() };
+    let read_history = |request| archive.create_reader().read_history(&request).unwrap();
+    let (mark, end) = (Mark::default(), archive.len());
+    let listing: IndexListing =
+        decode(&read_history(HistoryRequest::Listing { mark, end, suspect_id: None })).unwrap();
+    let mut copy = backup.open_index_copy().unwrap();
+    for part in backup.list_missing_parts(&copy, &listing) {
+        let bytes = read_history(HistoryRequest::IndexBytes(vec![part.clone()]));
+        backup.write_index_part(&mut copy, part, bytes).unwrap();
+    }
+    backup.commit_index_copy(&mut copy, listing).unwrap();
+    backup
+}
+
+#[test]
+fn reports_an_index_file_that_was_damaged_before_its_copy() {
+    let disk = MemoryFileSystem::new();
+    let archive = create_archive(&disk);
+    assert!(copy_index(&archive).list_damaged_index_parts().unwrap().is_empty());
+    let len = disk.open_file(RUN_NAME).unwrap().unwrap().get_len().unwrap();
+    // These cover the file's header, the first frame's header, and the footer.
+    for position in (0..48).chain((48..len).step_by(509)).chain([len - 1]) {
+        assert!(disk.flip_bit(RUN_NAME, 8 * position));
+        let names = Vec::from_iter(copy_index(&archive).list_damaged_index_parts().unwrap());
+        assert!(matches!(&names[..], [name] if name.ends_with("-*")), "{position}: {names:?}");
+        assert!(disk.flip_bit(RUN_NAME, 8 * position));
+    }
+}
