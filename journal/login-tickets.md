@@ -31,3 +31,15 @@ have written audit records without claims. So eviction only ends authorization, 
 Whoever then logs in with the leaked secret creates that token again, as was always so for an expired one.
 
 People and admins get no tickets: `admin-token revoke --all` must find every token.
+
+## Measured: no limit, but too slow at one file per login
+
+`leafsign bench --rate 12000 --duration 32s --files-per-login N` against `leafsign dev --signers 6`, with the load and all nodes on one 32-core AMD EPYC, built without LTO. Three runs each, on commit 7b81cbf2.
+
+| N | result | peak memory of a replica |
+|---|---|---|
+| 100 | No failed request; p99 42, 43 and 57 ms. These runs do not fill the table. | 222 to 255 MB |
+| 1 | Overloaded in all three runs, and only one gave a report. It had about 440,000 logins in the audit log and 2,876 failed ones. 141,017 of 383,079 requests timed out, and no answer was wrong. | 0.7 to 1.5 GB |
+
+The cause is not known. The runs with N = 100 already use about 20 cores, and the load signs each ID token itself. Two suspects in the service are untested:
+a request that waits longer than its token stays cached needs a resumption, which adds load; and a signer remembers only 65,536 tokens, so the others lose their team's share of its queues.
