@@ -201,11 +201,13 @@ async fn read_output(pipe: impl AsyncRead + Unpin) -> anyhow::Result<Zeroizing<S
     Ok(String::from_utf8_lossy(&bytes).into_owned().into())
 }
 
-/// Returns the start of `text` on one line, without the words that are long enough to encode a key.
+/// Returns the start of `text` on one line, without the words that can encode a key, or a quarter of one
+/// in hexadecimal.
 fn redact_keys(text: &str) -> String {
     let has_long_run = |word: &str| {
         let is_separator = |it: char| !it.is_ascii_alphanumeric() && !"+/".contains(it);
-        word.split(is_separator).any(|run| run.len() >= 43)
+        let is_hex = |run: &str| run.bytes().all(|it| it.is_ascii_hexdigit());
+        word.split(is_separator).any(|run| run.len() >= if is_hex(run) { 16 } else { 43 })
     };
     let words = text.split_whitespace().map(|it| if has_long_run(it) { "[redacted]" } else { it });
     Vec::from_iter(words).join(" ").chars().take(MAX_QUOTED_LEN).collect()
@@ -235,6 +237,7 @@ mod tests {
             (format!("echo {key}{key}"), "line 1 has 128 characters"),
             (format!("echo {key}; echo {key}"), "line 2 repeats an earlier key"),
             (format!("echo {key}; echo key={key} denied >&2; exit 2"), "[redacted] denied"),
+            (format!("echo {} denied >&2; exit 2", &key[..30]), "[redacted] denied"),
             ("echo refused >&2 | cat".into(), "it gave no key (exit status: 0): refused"),
             ("true".into(), "it is empty"),
             ("yes".into(), "it printed 131072 bytes or more"),
