@@ -14,7 +14,7 @@
 A token inherits its creator's owner. Two owners are one person if the name or the provider's subject is equal: a wrong match only delays a release.
 
 With one required approval, a person who is both an admin and an approver could still request under an invented name. So a rule for a team with a grant needs the quorum too.
-So does a rule for admins, unless its issuer already vouches for the approvers. Without that exception, each new admin group would need an approval from every approver team.
+So does a rule for admins. At first the approvers' own issuer was exempt, since each new admin group otherwise needs an approval from every approver team. But such a rule can admit a second account ([test](access-test.md)).
 
 ## What an approval covers
 

@@ -20,7 +20,7 @@ Only a login that the table would have refused gets a ticket, so nothing that wo
 
 - A revoked token moves to the table. An evicted one is unknown there, so its revocation adds a token that has only the ID.
 - A deleted rule leaves the cache's sequence number, so that creating the rule again revives nothing.
-- A restore replaces the salt of the HMAC, since the lost history may have revoked any token. The salt also keeps the key-encryption key from being a credential by itself.
+- A restore replaces the salt of the HMAC, since the lost history may have revoked any token. So does a [correction of the clock](access-test.md). The salt also keeps the key-encryption key from being a credential by itself.
 
 **A trap.** A login is decided while earlier requests to sign are still being looked up, and a binding copies its token's claims when it is applied. Removing a token at its eviction would
 have written audit records without claims. So eviction only ends authorization, and the leader removes the token once those rounds have finished.

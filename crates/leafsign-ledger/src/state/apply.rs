@@ -70,6 +70,9 @@ impl LedgerState {
         }
         if self.header.has_version_5() {
             self.call_clock.advance(previous_ms, self.expiry_time_ms, elapsed_us / 1000);
+            if self.expiry_time_ms < previous_ms {
+                self.tokens.login_cache.invalidate_tickets();
+            }
         }
     }
 

@@ -302,17 +302,10 @@ impl LedgerState {
         if self.login_rules.get(&rule.name) == Some(rule) {
             return Vec::new();
         }
-        // An issuer that can invent a key's approvers gains nothing by inventing admins.
-        let trusting_team_ids = Vec::from_iter(
-            (self.login_rules.values())
-                .filter(|other| other.admits_approvers() && other.issuer == rule.issuer)
-                .filter_map(|other| self.teams.find_team(&other.team).ok()),
-        );
         let is_exposed = |(key_index, quorum): &(KeyIndex, Quorum)| match rule.role {
             Some(TokenRole::Approver) => quorum.approver_team == Some(team_id),
-            Some(TokenRole::Admin | TokenRole::Manager) => {
-                quorum.approver_team.is_none_or(|it| !trusting_team_ids.contains(&it))
-            }
+            // Also at the approvers' own issuer, where the rule can admit an approver's second account.
+            Some(TokenRole::Admin | TokenRole::Manager) => true,
             Some(TokenRole::Auditor) => false,
             None | Some(TokenRole::Signer | TokenRole::Maintainer) => {
                 self.teams.is_granted(team_id, *key_index)

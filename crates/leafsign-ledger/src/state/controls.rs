@@ -1,8 +1,9 @@
 //! What restricts a key beyond its grants: required approvals, required claims and retirement.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use compact_str::CompactString;
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::login::{ClaimPatterns, matches_pattern};
 use leafsign_protocol::{Refusal, TeamId, is_mutant};
@@ -29,6 +30,8 @@ pub struct Controls {
     pub recorded_change_count: u64,
     /// Of the keys that only other histories have.
     pub absent: Arc<BTreeMap<CeilingId, RecordedControls>>,
+    /// No new key may have one of these names.
+    pub absent_retired_names: Arc<BTreeSet<CompactString>>,
 }
 
 /// Shows that a key's controls allow a binding. Pass it to [`LedgerState::use_permit`].
@@ -237,10 +240,15 @@ impl LedgerState {
     pub(super) fn restore_controls(
         &mut self,
         mut recorded: BTreeMap<CeilingId, RecordedControls>,
+        absent_retired_names: BTreeSet<CompactString>,
     ) -> Result<(), CheckFailure> {
         self.controls.approvals = Approvals::default();
         self.tokens.revoke_role(TokenRole::Approver);
         self.tokens.login_cache.invalidate_tickets();
+        // The lost history may have cancelled a retirement, which is irreversible. The key stays frozen.
+        for key_index in Vec::from_iter(self.controls.list_due_retirements(u64::MAX)) {
+            self.update_controls(key_index, |controls| controls.retirement_due_us = None)?;
+        }
         if is_mutant!(RestoreIgnoresControls) {
             return Ok(());
         }
@@ -252,16 +260,14 @@ impl LedgerState {
             let merged = own.merge(recorded);
             key.is_frozen |=
                 merged.is_retired || merged.retirement_revision > own.retirement_revision;
-            self.update_controls(key_index, |controls| {
-                controls.retirement_due_us.take_if(|_| merged.is_retired);
-                controls.recorded = merged;
-            })?;
+            self.update_controls(key_index, |controls| controls.recorded = merged)?;
             if merged.quorum_revision > own.quorum_revision {
                 let quorum = Quorum { count: merged.max_required_approvals, approver_team: None };
                 self.set_quorum(key_index, Some(quorum).filter(|quorum| quorum.count > 0))?;
             }
         }
         self.controls.absent = Arc::new(recorded);
+        Arc::make_mut(&mut self.controls.absent_retired_names).extend(absent_retired_names);
         Ok(())
     }
 

@@ -473,6 +473,8 @@ pub struct Restore {
     pub lost_mark: Option<Mark>,
     /// What the records hold, also for absent keys.
     pub controls: BTreeMap<super::CeilingId, RecordedControls>,
+    /// The names of the retired keys that the restored data lacks.
+    pub absent_retired_names: BTreeSet<CompactString>,
 }
 
 impl Batch {

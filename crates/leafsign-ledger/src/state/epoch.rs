@@ -75,7 +75,8 @@ impl LedgerState {
                 }
             }
             EpochCause::Restored(mut restore) => {
-                self.restore_controls(std::mem::take(&mut restore.controls))?;
+                let retired_names = std::mem::take(&mut restore.absent_retired_names);
+                self.restore_controls(std::mem::take(&mut restore.controls), retired_names)?;
                 self.void_leaves(&restore.voided_leaves)?;
                 self.record_restore(restore.new_admin_token_hash)?;
                 self.enter_generation(restore);

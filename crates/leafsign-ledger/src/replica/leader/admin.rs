@@ -48,6 +48,9 @@ pub fn check_key_request(
             Err(Refusal::OperationExpired)
         }
         Ok(_) => Err(Refusal::AlreadyExists(format!("key {:?}", spec.name))),
+        Err(_) if state.controls.absent_retired_names.contains(spec.name.as_str()) => {
+            Err(Refusal::AlreadyExists(format!("the retired key {:?}", spec.name)))
+        }
         Err(_) if state.keys.len() + state.absent_ceilings.len() >= MAX_KEY_COUNT => {
             Err(Refusal::InvalidRequest(format!(
                 "the ledger has reached its limit of {MAX_KEY_COUNT} keys"

@@ -169,6 +169,10 @@ pub fn plan_restore(
         controls: (limits.record.keys.iter())
             .filter_map(|key| Some((key.id, *key.controls.as_deref()?)))
             .collect(),
+        absent_retired_names: (absent_keys.iter())
+            .filter(|key| key.controls.as_ref().is_some_and(|controls| controls.is_retired))
+            .map(|key| key.name.clone())
+            .collect(),
     });
     let action = match limits.starts_generation {
         true => format!("recover --restored --stores-lost --generation {}", epoch.get_generation()),

@@ -2,7 +2,7 @@
 //!
 //! A login beyond the table of ordinary tokens is *cached*: later ones evict it. Its holder has a
 //! *ticket*, with which a signer caches it again. So the state keeps only what ends a ticket early:
-//! revocations, deleted rules, and a salt that a restore replaces.
+//! revocations, deleted rules, and a salt that a restore or a correction of the clock replaces.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -65,7 +65,8 @@ impl LoginCache {
         }
     }
 
-    /// Call it at a restore, since the lost history may have revoked any token.
+    /// Call it when the state may lack the revocation of an unexpired token: at a restore, and when the
+    /// expiry time decreases, since a clock that was ahead has removed revocations as expired.
     pub(in crate::state) fn invalidate_tickets(&mut self) {
         self.salt = None;
     }
@@ -133,8 +134,7 @@ impl LedgerState {
         cache.first_sequence =
             cache.first_sequence.max(cache.next_sequence.saturating_sub(capacity));
         cache.max_expiry_ms = cache.max_expiry_ms.max(expires_at_ms);
-        // A day's margin covers a wall clock that goes back.
-        let is_needed = |(_, expiry_ms): &(u64, u64)| now_ms < expiry_ms + 86_400_000;
+        let is_needed = |(_, expiry_ms): &(u64, u64)| now_ms < *expiry_ms;
         if !cache.deleted_rules.values().all(is_needed) {
             Arc::make_mut(&mut cache.deleted_rules).retain(|_, deletion| is_needed(deletion));
         }

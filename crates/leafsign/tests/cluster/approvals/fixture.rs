@@ -98,10 +98,15 @@ impl ReleaseCluster {
 
     /// Restores the copies named `label`, and resumes the teams.
     pub fn restore_data(&self, label: &str) {
+        self.restore_data_with_options(label, "");
+    }
+
+    /// Like [`Self::restore_data`], with further `options` for `leafsign recover`.
+    pub fn restore_data_with_options(&self, label: &str, options: &str) {
         self.cluster.list_nodes().for_each(Node::kill);
         self.cluster.list_nodes().for_each(|node| node.restore_data(label));
         self.cluster.list_nodes().for_each(Node::start);
-        let command = "leafsign recover --restored --yes";
+        let command = &format!("leafsign recover --restored --yes {options}");
         wait_until(command, || {
             self.find_error(command).inspect(|error| eprintln!("{error}")).is_none().then_some(())
         });

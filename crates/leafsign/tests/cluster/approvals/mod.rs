@@ -100,6 +100,10 @@ fn no_single_admin_gets_around_the_approvals() {
         format!("{rule} security --role approver"),
         format!("{rule} admin --role manager"),
         format!("{rule} boot"),
+        format!(
+            "login-rule create second-account --issuer {} --claim sub=x --team admin --role admin",
+            cluster.provider.url
+        ),
     ]
     .map(|arguments: String| cluster.expect_pending(&format!("leafsign {arguments}")));
     cluster.assert_failure(&format!("leafsign approval approve {}", ids[0]), 1, "role approver");

@@ -44,6 +44,25 @@ fn a_retired_key_answers_only_retries_even_after_a_restore() {
 }
 
 #[test]
+fn a_restore_revives_no_cancelled_retirement_and_frees_no_retired_name() {
+    let cluster = ReleaseCluster::start();
+    cluster.run_json("key retire key");
+    cluster.copy_data("scheduled");
+    cluster.run_shell(
+        "leafsign key retire key --cancel
+        leafsign key create lost --params h5w4; leafsign key retire lost --after 1s",
+    );
+    wait_until("the key is retired", || {
+        (cluster.run_json("key status lost")["retired"] == true).then_some(())
+    });
+    cluster.restore_data_with_options("scheduled", "--accept-key-loss lost");
+    let status = cluster.run_json("key status key");
+    assert!(status["state"] == "frozen" && status["retires_at_ms"].is_null(), "{status}");
+    cluster.run_shell("leafsign key unfreeze key; leafsign sign --key key a");
+    cluster.assert_failure("leafsign key create lost --params h5w4", 1, "the retired key");
+}
+
+#[test]
 fn a_deleted_team_keeps_only_its_audit_records_and_its_name() {
     let cluster = ReleaseCluster::start();
     let job = cluster.format_job_command();

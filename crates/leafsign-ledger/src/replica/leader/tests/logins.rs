@@ -234,3 +234,31 @@ fn authorized_request_lends_no_right_to_another_of_its_batch() {
         batch.items.iter().map(|it| matches!(it.verdict, crate::state::Verdict::Refuse(_)));
     assert_eq!(Vec::from_iter(is_refused), [false, true, true, true, true, true, false]);
 }
+
+#[test]
+fn resumes_no_revoked_login_after_the_correction_of_a_wrong_clock() {
+    let mut harness = Harness::with_small_table();
+    harness.raise_version(5);
+    let token_hash = (0..4).map(|number| harness.log_in_job(number).unwrap()).last().unwrap();
+    let resumption = harness.create_resumption(token_hash);
+    harness.run_admin(token_hash, AdminRequest::RevokeOwnToken).unwrap();
+    let correct_time_ms = harness.leader.entry.get_now().wall_time_ms;
+
+    harness.advance_time(3 * 3_600_000);
+    harness.leader.entry.open_batch();
+    crate::replica::leader::maintenance::remove_expired_tokens(&mut harness.leader.entry);
+    harness.commit();
+    assert!(harness.applied.state.tokens.get(&token_hash).is_none());
+
+    let mut now = harness.leader.entry.get_now();
+    now.wall_time_ms = correct_time_ms;
+    harness.leader.set_time(now);
+    assert_eq!(harness.run_admin(token_hash, resumption), Err(Refusal::Unauthenticated));
+
+    // The ticket of a later login is valid.
+    let token_hash = (4..9).map(|number| harness.log_in_job(number).unwrap()).last().unwrap();
+    let resumption = harness.create_resumption(token_hash);
+    (9..30).for_each(|number| _ = harness.log_in_job(number).unwrap());
+    assert_eq!(harness.sign(token_hash, 1), Err(Refusal::Unauthenticated));
+    assert_eq!(harness.run_admin(token_hash, resumption), Ok(()));
+}
