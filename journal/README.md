@@ -114,6 +114,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Generations on real processes](generations-check.md).
 - [Archive verification and lost records on real processes](archive-check.md).
 - [The migration on real processes](migration-check.md), with a review of changed checks.
+- [Partial copies and the applier's fast paths on real processes](partial-copies-check.md).
 - [Model checking heads](heads-model.md).
 - [Model checking the ledger's protocols](model.md). Four of its seven models are **replaced** by [those of heads](heads-model.md).
 - [Simulating the production code](simulator.md).
