@@ -31,6 +31,7 @@ from interface import run_interface
 from key_losses import run_key_losses
 from kubernetes_chart import run_kubernetes
 from leader_changes import LeaderChanges
+from leaf_hashes import run_leaf_hashes
 from link_faults import LinkFaults
 from liveness import LivenessFaults
 from members import run_member_changes
@@ -51,10 +52,12 @@ FULL_SET = (
     "dev-a", "dev-b", "three-a", "three-b", "five-a", "five-b", "stores", "links", "restores", "stores-lost",
     "leaders", "liveness-3", "liveness-5", "moves-a", "moves-b", "key-losses", "wrong-answers", "take-over",
     "overload-3", "overload-5", "interface", "control", "moves-stalled", "moves-take-over", "changes",
-    "members", "members-faults", "partial",
+    "members", "members-faults", "partial", "leaves-damage", "leaves-restores",
 )  # fmt: skip
 SNAPSHOT_SET = ("criu", "qemu", *PARTIAL_REVERTS)
-UPGRADE_SET = ("upgrade", "upgrade-crash-1", "upgrade-crash-2", "upgrade-members", "upgrade-members-faults")
+UPGRADE_SET = (
+    "upgrade", "upgrade-crash-1", "upgrade-crash-2", "upgrade-members", "upgrade-members-faults", "upgrade-leaves",
+)  # fmt: skip
 PREVIOUS_RELEASE_SET = (*UPGRADE_SET, "upgrade-members-short")
 SCENARIOS = (*FULL_SET, *SNAPSHOT_SET, *PREVIOUS_RELEASE_SET, "first-release", "kubernetes", "short")
 MUTANT_CHECKS = {
@@ -161,6 +164,9 @@ def run_scenario(name: str, cluster: Cluster, seed: int, binary: Path) -> None:
         return
     if name == "partial":
         run_partial_copies(cluster, seed)
+        return
+    if "leaves" in name:
+        run_leaf_hashes(cluster, seed, name, binary)
         return
     if name == "first-release":
         run_return_to_first_release(cluster, binary)

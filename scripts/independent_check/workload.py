@@ -120,11 +120,14 @@ class Workload:
             lambda: self.client.sign_request(signer, self.tokens["admin"], request).signature,
         )
 
-    def settle_requests(self) -> None:
-        """Retries every request of the run to a known outcome, then reads the counters and the audit log."""
+    def stop_traffic(self) -> None:
         self._stopping.set()
         for thread in self._threads:
             thread.join()
+
+    def settle_requests(self) -> None:
+        """Retries every request of the run to a known outcome, then reads the counters and the audit log."""
+        self.stop_traffic()
         refused = {attempt.request for attempt in self.history.attempts}
         refused -= {a.request for a in self.history.attempts if a.status == 200 or a.status in UNKNOWN_OUTCOME}
         groups: dict[tuple[str, str], list[Request]] = defaultdict(list)
@@ -134,14 +137,14 @@ class Workload:
                 groups[request.team, request.key].append(request)
         for requests in groups.values():
             for offset in range(0, len(requests), 500):
-                self._settle_batch(requests[offset : offset + 500])
+                self.settle_batch(requests[offset : offset + 500])
         for key in self.history.keys:
             for signer in self.client.signers:
                 if sample := self.client.sample_status(signer, key):
                     self.history.final_samples[key] = sample
         self.history.audit = export_audit_bindings(self.cluster)
 
-    def _settle_batch(self, requests: list[Request]) -> None:
+    def settle_batch(self, requests: list[Request]) -> None:
         def retry_requests() -> bool:
             attempts = self.client.sign_batch(self.client.choose_signer(), self.tokens[requests[0].team], requests)
             requests[:] = [attempt.request for attempt in attempts if attempt.status in UNKNOWN_OUTCOME]
