@@ -262,3 +262,34 @@ fn resumes_no_revoked_login_after_the_correction_of_a_wrong_clock() {
     assert_eq!(harness.sign(token_hash, 1), Err(Refusal::Unauthenticated));
     assert_eq!(harness.run_admin(token_hash, resumption), Ok(()));
 }
+
+#[test]
+#[should_panic(expected = "known issue: a revocation in another team ends an evicted login")]
+fn known_issue_revocation_in_another_team_ends_an_evicted_login() {
+    let mut harness = Harness::with_small_table();
+    harness.raise_version(5);
+    let team = TeamSpec { name: "radio".into(), ..TeamSpec::default() };
+    harness.run_admin(ADMIN_TOKEN, AdminRequest::CreateTeam(team)).unwrap();
+    let rule = LoginRule {
+        name: "radio".into(),
+        team: "radio".into(),
+        claims: [("repository".into(), "acme/radio".into())].into(),
+        issuer: "https://issuer.example".into(),
+        audience: "leafsign".into(),
+        role: None,
+    };
+    harness.run_admin(ADMIN_TOKEN, AdminRequest::CreateLoginRule(rule)).unwrap();
+    let token_hash = (0..4).map(|number| harness.log_in_job(number).unwrap()).last().unwrap();
+    let resumption = harness.create_resumption(token_hash);
+    (4..30).for_each(|number| _ = harness.log_in_job(number).unwrap());
+    (1..3).for_each(|count| harness.remove_evicted_logins(count, 0));
+    assert!(harness.applied.state.tokens.get(&token_hash).is_none());
+
+    let request = AdminRequest::RevokeToken { team: "radio".into(), id: token_hash.to_token_id() };
+    harness.run_admin(ADMIN_TOKEN, request).unwrap();
+    assert_eq!(
+        harness.run_admin(token_hash, resumption),
+        Ok(()),
+        "known issue: a revocation in another team ends an evicted login"
+    );
+}
