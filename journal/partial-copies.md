@@ -40,6 +40,18 @@ The third was the first design. It needs only one small message, but one replica
 The follower that is built is stricter than the model's: it never applies a binding that it has not checked, so the protocol's `Checked` is unchanged.
 The simulator has the first row as the mutant `TreatsUnfetchedAsUnbound`.
 
+## Measurements
+
+`partial-run`, one run each. One replica is remote, at 65 ms and 125 MB/s. The histories are synthetic: their records are sparse, and their indexes hold only a part of the requests, so a real ledger has more index files to list and to fetch.
+
+| history | build and machine | result |
+|---|---|---|
+| Ten years: 3.8 TB, 10^8 indexed requests of 64 keys | Release, 32 idle cores | An empty replica votes **7.3 s** after its start, under 12,000 bindings/s. The rate holds. p99 is 666 ms in those seconds and the next five, and 145 ms before. |
+| One year: 383 GB, 3 x 10^6 indexed requests of 4 keys | Debug, a shared machine | The first key has signed **7.5 s** after the start of `cluster restore --in-background`, from a local directory. `recover` takes 6 s of that. |
+| 0.2 years: 77 GB, 3 x 10^5 indexed requests of 4 keys | The same | That restore takes 6.2 s. With a partial replica and 300 bindings/s, killing either full copy delays a binding by at most 1.2 s. |
+
+Not measured: the restore at ten years, the loss of a full copy at ten years, and the time until a replica is a full copy. The ageing of ten years takes about three minutes and 10 GB.
+
 ## Rejected
 
 - **A voter that only stores the log,** and applies nothing until the copy ends. With one other replica down, no second replica checks a binding (D1) or confirms a checkpoint (D4), so nothing would sign, and the log would grow for 13 hours.

@@ -49,6 +49,7 @@ struct Args {
     /// Measured seconds per row
     #[arg(long, default_value_t = 8)]
     duration: u64,
+    /// Of the remote replica; 0 uses loopback, and needs no network namespace
     #[arg(long, default_value_t = 65)]
     round_trip_ms: u64,
     /// Bandwidth of each link of the remote replica
@@ -62,20 +63,22 @@ fn main() -> Result<()> {
     let args = Args::parse();
     kill_children_on_panic();
     leafsign_testkit::raise_open_file_limit();
-    let (network, round_trip) =
-        (Network::enter_namespace(), Duration::from_millis(args.round_trip_ms));
+    let round_trip = Duration::from_millis(args.round_trip_ms);
+    let network = (!round_trip.is_zero()).then(Network::enter_namespace);
     let cluster = ClusterBuilder::new(&args.binary)
         .signer_count(1)
         .map_address(|from, slot, address| {
             let to = format!("ledger-{slot}");
-            match [from, &to].contains(&REMOTE_REPLICA) {
-                true => network.add_link(from, &to, address, round_trip),
-                false => address,
+            match network.as_ref().filter(|_| [from, &to].contains(&REMOTE_REPLICA)) {
+                Some(network) => network.add_link(from, &to, address, round_trip),
+                None => address,
             }
         })
         .start();
     let bandwidth = Some(args.megabytes_per_second * 1_000_000);
-    network.update_conditions(|_, _, conditions| conditions.bandwidth = bandwidth);
+    if let Some(network) = &network {
+        network.update_conditions(|_, _, conditions| conditions.bandwidth = bandwidth);
+    }
     let runtime = tokio::runtime::Runtime::new()?;
     match args.is_restore {
         true => runtime.block_on(measure_restore(&cluster, &args)),
