@@ -28,16 +28,17 @@ The changed simulator checks are as strict as before. `misplaced_leaf_hashes_cha
 
 One signer ran on one core, in some runs for only a fifth of the time. curl 7.88 sent 300 requests at once by HTTP/1.1 and HTTP/2. Node 20 had 800 to 3,500 streams, with stream windows from 100 bytes to 1 MiB, changing settings, and cancellations.
 Every 503 was well formed, and pyhsslms verified a sample of 300 signatures per run. Each Node connection that reached its last step signed five further requests. curl's only failures were connections closed before the TLS handshake, as the manual states.
+Two runs ended early, because the test's paused signer got SIGHUP when its shell exited; a paused `sleep` does too. Their repetition in the foreground finished.
 
 Two behaviours were not in the manual, and are now:
 
-- **`REFUSED_STREAM` in place of a 503**, in three runs with a connection window of 64 KiB and cancellations, or with changing windows: 190 to 498 streams. The filter does that by design if the window has no room. Node does not retry such a stream.
+- **`REFUSED_STREAM` in place of a 503**, in four runs with cancellations and a connection window of 64 KiB, or with small or changing windows: 17 to 498 streams. The filter does that by design if the window has no room. Node does not retry such a stream.
 - **Node never emits `close` for some refused streams.** If the signer's connection window holds back a request's body for longer than the refusal's delay, the filter sends the 503 and `RST_STREAM(NO_ERROR)`, as RFC 9113 section 8.1 permits.
-  Node emits `response` and `end`, but keeps the stream. A client that waited for `close` hung in three runs; in the traced one, its 278 open streams equalled the count of the filter's 503s. Release 0.4.0 left no stream open in two runs.
+  Node emits `response` and `end`, but keeps the stream. A client that waited for `close` hung in three runs; in the traced one, its 278 open streams equalled the count of the filter's 503s. Three further runs waited for `end`, and left 282 to 6,202 streams open. Release 0.4.0 left no stream open in two runs.
   A mock server without TLS that sent the same frames did not reproduce it, so the condition inside Node is not known. Holding the refusal until the body has arrived would probably avoid it, and was not tried. This stays open, without a test.
 
 ## Not reached
 
 - Faulty builders on real processes. Only the simulator can make a wrong hash, so the archiving of a faulty slice and its restore were only read.
 - Power loss with unsynced files, five replicas, and partitions.
-- Whether curl's 503s came from the filter or from `h2`. For Node, the filter's were counted: 8,254 in one run.
+- Whether curl's 503s came from the filter or from `h2`. For Node, the filter's were counted: up to 12,363 in one run.
