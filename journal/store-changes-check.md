@@ -38,7 +38,7 @@ All 2,886 retries had the same bytes. About a third were in trees whose files we
 An acknowledgement of the joint membership counts for as long as its leader leads. So the destination can acknowledge it, and fail while the old stores still refuse it.
 A revocation needs the old stores. As soon as they are repaired, the leader logs the final membership, although its status has shown the destination as unavailable for seconds.
 The revocation is then refused, and keys sign only their reserves. If the destination is destroyed, that costs a generation. No leaf is at risk.
-A restart of the leader before the repair avoids it.
+`known_issue_move_leaves_the_old_stores_for_a_destination_that_has_failed` shows it. A change of the leader before the repair avoids it, and often happens by itself.
 
 ## The changed checks, by reading
 

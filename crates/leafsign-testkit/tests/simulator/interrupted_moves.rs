@@ -4,8 +4,8 @@ use leafsign_ledger::reservations::ObjectName;
 use leafsign_protocol::mutants::Mutant;
 use leafsign_protocol::operator::{OperatorError, RecoveryPlan, RestoreRequest};
 use leafsign_testkit::simulator::{
-    Fault, MAIN_KEY, NodeId, Property, Settings, StoreDegradation, World, create_refill_request,
-    run_scenario,
+    Cut, Fault, MAIN_KEY, NodeId, Property, Settings, StoreDegradation, World,
+    create_refill_request, run_scenario,
 };
 use rayon::prelude::*;
 
@@ -165,6 +165,28 @@ fn returns_to_the_old_stores_after_the_loss_of_the_destination() {
             sign_beyond_reserve(world)?;
             assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
             restore_and_sign(world, store_set)
+        });
+    }
+}
+
+/// The destination acknowledges the joint membership, and fails 3 s before the old stores accept it.
+/// A new leader counts no earlier acknowledgement, so `delay_ms` varies the time since the last handover.
+#[test]
+#[should_panic(expected = "known issue: the move has left the old stores")]
+fn known_issue_move_leaves_the_old_stores_for_a_destination_that_has_failed() {
+    for delay_ms in (0..4000).step_by(250) {
+        assert_passes(&create_settings(), |world| {
+            stall_change(world, DESTINATION, JOINT, vec![0, 1, 2], 60_000)?;
+            world.run_for(delay_ms)?;
+            let nodes = (3..6).map(NodeId::Store).collect();
+            world.inject_fault(Fault::Isolate { nodes, cut: Cut::Reset, duration_ms: 10_000 });
+            world.run_for(3000)?;
+            assert_eq!(count_steps(world, FINAL), 0);
+            refuse_record_writes_in(world, vec![0, 1, 2], 0);
+            world.run_for(3000)?;
+            let final_count = count_steps(world, FINAL);
+            assert_eq!(final_count, 0, "known issue: the move has left the old stores");
+            move_stores(world, 0)
         });
     }
 }
