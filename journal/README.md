@@ -116,6 +116,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The migration on real processes](migration-check.md), with a review of changed checks.
 - [Partial copies and the applier's fast paths on real processes](partial-copies-check.md).
 - [Approvals, logins and the key's rotation on real processes](access-test.md).
+- [Joint changes of the stores on real processes](store-changes-check.md), with a review of changed checks.
 - [Leaf hashes on real processes](leaf-hashes-check.md), and overload from curl and Node.
 - [Model checking heads](heads-model.md).
 - [Model checking the ledger's protocols](model.md). Four of its seven models are **replaced** by [those of heads](heads-model.md).

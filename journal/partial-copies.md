@@ -47,10 +47,11 @@ The simulator has the first row as the mutant `TreatsUnfetchedAsUnbound`.
 | history | build and machine | result |
 |---|---|---|
 | Ten years: 3.8 TB, 10^8 indexed requests of 64 keys | Release, 32 idle cores | An empty replica votes **7.3 s** after its start, under 12,000 bindings/s. The rate holds. p99 is 666 ms in those seconds and the next five, and 145 ms before. |
-| One year: 383 GB, 3 x 10^6 indexed requests of 4 keys | Debug, a shared machine | The first key has signed **7.5 s** after the start of `cluster restore --in-background`, from a local directory. `recover` takes 6 s of that. |
+| Ten years: 3.8 TB, 10^8 indexed requests of 16 keys | Debug, a shared machine | The first key has signed **6.8 s** after the start of `cluster restore --in-background`, from a local directory, and has answered 100 retries from before the history. |
+| One year: 383 GB, 3 x 10^6 indexed requests of 4 keys | Debug, a shared machine | The first key has signed 7.5 s after the start of `cluster restore --in-background`, from a local directory. `recover` takes 6 s of that. |
 | 0.2 years: 77 GB, 3 x 10^5 indexed requests of 4 keys | The same | That restore takes 6.2 s. With a partial replica and 300 bindings/s, killing either full copy delays a binding by at most 1.2 s. |
 
-Not measured: the restore at ten years, the loss of a full copy at ten years, and the time until a replica is a full copy. The ageing of ten years takes about three minutes and 10 GB.
+Not measured: the loss of a full copy at ten years, and the time until a replica is a full copy. The ageing of ten years takes about three minutes and 10 GB.
 
 ## Rejected
 
