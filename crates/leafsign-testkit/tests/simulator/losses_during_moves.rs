@@ -1,7 +1,8 @@
 //! The old stores fail during any step of a move, and a generation continues on its destination.
 
-use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, World, run_scenario};
+use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, StoreDegradation, World, run_scenario};
 
+use crate::interrupted_moves::stall_change;
 use crate::script::*;
 
 const MOVE_STEPS: [&str; 3] = ["stores.Joint", "stores.Final", "stores.MovingHeads"];
@@ -78,4 +79,26 @@ fn generation_accepts_the_configured_destination_of_a_move_whose_old_stores_are_
             assert_eq!(report.violation, None, "{step}, store_set {store_set}");
         }
     }
+}
+
+/// The generation cannot reach the old stores, so it creates a second head for each slot, without a mark.
+#[test]
+fn restore_names_a_generation_that_has_claimed_only_heads_in_the_destination() {
+    assert_passes(&create_settings(), |world| {
+        stall_change(world, 2, "stores.Joint", vec![0, 1, 2], FAULT_DURATION_MS)?;
+        let (refuses_record_writes, until_ms) = (true, FAULT_DURATION_MS);
+        let degradation =
+            StoreDegradation { refuses_record_writes, until_ms, ..Default::default() };
+        world.inject_fault(Fault::DegradeStores { store_indexes: vec![3, 4, 5], degradation });
+        isolate(world, (0..3).map(NodeId::Store).collect(), FAULT_DURATION_MS);
+        replace_disks(world, 2, 0)?;
+        world
+            .prepare_restore(world.create_generation_request())?
+            .expect_err("no record is written");
+        world.end_faults();
+        replace_disks(world, 2, 0)?;
+        assert_refused(restore_on_intact_stores(world)?, "a head shows generation 1");
+        start_generation(world)?;
+        sign(world, MAIN_KEY)
+    });
 }

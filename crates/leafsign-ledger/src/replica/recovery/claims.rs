@@ -156,7 +156,7 @@ impl ClaimedStores {
         let heads = slot_heads.iter().filter(|heads| {
             self.list_head_records(heads).all(|address| find_content(address).is_some())
         });
-        let heads = heads.filter_map(|heads| heads.find_head()).filter(|head| {
+        let heads = heads.filter_map(SlotHeads::describe_head).filter(|head| {
             claim.is_none_or(|claim| head.is_some_and(|head| head.vote == claim.vote))
         });
         StoresReport { heads: heads.collect(), ..report }

@@ -86,6 +86,14 @@ impl<'a> SlotHeads<'a> {
             .then(|| heads.max_by_key(|head| head.mark.map(|mark| mark.position)))
     }
 
+    /// Like [`Self::find_head`], but with the highest vote of both heads. An interrupted cold start can
+    /// have claimed only the one with the lower mark, and [`Self::advance_claim`] must exceed that vote too.
+    pub fn describe_head(&self) -> Option<Option<Head>> {
+        let own = self.get_configured_location();
+        let votes = self.source.iter().chain([&own]).filter_map(|it| Some(it.get_head()?.vote));
+        Some(self.find_head()?.zip(votes.max()).map(|(head, vote)| Head { vote, ..head }))
+    }
+
     pub fn list_addresses(&self) -> impl Iterator<Item = &ObjectAddress> {
         self.source.iter().map(|location| &location.address).chain([self.configured])
     }
