@@ -56,7 +56,7 @@ impl Replica {
     /// Returns the record with the latest replicas, in the log's stores or the configured ones.
     fn find_latest_record(&self) -> Option<&Record> {
         let configured_records = match &self.phase {
-            Phase::Recovering(cold_start) => cold_start.list_records(),
+            Phase::Following | Phase::Recovering(_) => &self.configured_records[..],
             _ => &[],
         };
         let origin = self.summary.header.origin;

@@ -99,7 +99,7 @@ use self::stores::Stores;
 use self::timers::{Timer, Timers};
 use crate::consensus::{Log, Output, Raft, Regions};
 use crate::disk::{HistoryEpochs, Metadata};
-use crate::reservations::Head;
+use crate::reservations::{Head, Record};
 use crate::timing::{
     DISK_SPACE_INTERVAL, DRAIN_NOTICE, DRAIN_TIMEOUT, MAINTENANCE_INTERVAL, STATUS_INTERVAL,
 };
@@ -138,6 +138,9 @@ pub struct Replica {
     diagnosis: DiagnosisTracker,
     /// The other slots' heads as the last diagnosis read them, also those of absent replicas.
     stored_peer_heads: Vec<Head>,
+    /// The latest read of the configured stores since a group has committed. It outlasts
+    /// [`Phase::Recovering`], which ends until a majority of the replicas in these records answers.
+    configured_records: Vec<Arc<Record>>,
     /// The diagnosis, once it is final and this replica has the highest log.
     seal_cause: Option<SealCause>,
     /// Whether the replica with the highest log has a `seal_cause`, so that no campaign can win.
@@ -237,6 +240,7 @@ impl Replica {
             confirmations: Confirmations::default(),
             diagnosis: DiagnosisTracker::default(),
             stored_peer_heads: Vec::new(),
+            configured_records: Vec::new(),
             seal_cause: None,
             is_sealed: false,
             eligibility: QuorumEligibility::new(metadata),

@@ -25,6 +25,7 @@ impl Replica {
         if self.is_committing() || !self.is_replicating() {
             self.gate.update_from_uptime();
             self.diagnosis = Default::default();
+            self.configured_records.clear();
             (self.seal_cause, self.is_sealed) = (None, false);
             return self.set_group_lost(false);
         }
@@ -70,6 +71,9 @@ impl Replica {
         self.set_group_lost(is_lost);
         if let Phase::Recovering(cold_start) = &mut self.phase {
             cold_start.watch_stores(now, self.stores.get_objects());
+            if let Some(records) = cold_start.find_records() {
+                records.clone_into(&mut self.configured_records);
+            }
         }
         let seal_cause = self.find_final_cause();
         if let Some(cause) = seal_cause.filter(|_| seal_cause != self.seal_cause) {

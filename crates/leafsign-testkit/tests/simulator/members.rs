@@ -5,7 +5,8 @@ use leafsign_testkit::simulator::{Fault, NodeId, SeedRunner, Settings, World, ru
 
 use crate::script::{
     FAULT_DURATION_MS, Outcome, assert_passes, assert_refused, create_settings, isolate,
-    keep_signing, kill, list_replicas, recover_restored, try_sign, try_sign_within, wait_for_seal,
+    keep_signing, kill, list_replicas, recover_restored, replace_disks, start_generation, try_sign,
+    try_sign_within, wait_for_seal,
 };
 
 const RANDOM_SEED_COUNT: u64 = 40;
@@ -168,5 +169,32 @@ fn reports_no_seal_for_a_partition_between_two_voters_beside_a_new_replica() {
             world.find_seal()
         );
         world.wait_for_members(SlotSet::from_count(4).without_slot(Slot(0)))
+    });
+}
+
+/// The disk of slot 0 has removed both peers, and only the configured stores list them again.
+#[test]
+fn reports_a_seal_if_the_records_of_a_later_generation_list_removed_replicas() {
+    assert_passes(&create_member_settings(), |world| {
+        (1..3).try_for_each(|slot| remove_replica(world, slot))?;
+        world.run_for(12_000)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        kill(world, list_replicas(world), 0);
+        world.inject_fault(Fault::EraseDisks((0..3).map(NodeId::Store).collect()));
+        replace_disks(world, 2, 0)?;
+        start_generation(world)?;
+        replace_disks(world, 2, 0)?;
+        world.inject_fault(Fault::RestoreDisks { nodes: list_nodes(0..1), snapshot: 0 });
+        world.configure_stores(2);
+        kill(world, list_nodes(0..1), 0);
+        world.run_for(5000)?;
+        let has_other_replicas = |world: &World| {
+            let mut memberships = world.list_statuses().filter_map(|it| it.membership.0.as_ref());
+            memberships.any(|it| it.replicas.slots != SlotSet::from_count(3))
+        };
+        assert!(!world.run_until(2000, has_other_replicas)?, "a replica ignores the records");
+        wait_for_seal(world)?;
+        recover_restored(world)?;
+        keep_signing(world, 300)
     });
 }

@@ -193,9 +193,9 @@ impl ColdStart {
         }
     }
 
-    /// Returns the valid records in the configured stores.
-    pub fn list_records(&self) -> &[Arc<Record>] {
-        &self.stores_report.records
+    /// Returns the valid records in the configured stores, once a read of them is complete.
+    pub fn find_records(&self) -> Option<&[Arc<Record>]> {
+        self.stored_mark.map(|_| &self.stores_report.records[..])
     }
 
     /// Returns whether most of the configured stores have no record.
