@@ -346,7 +346,7 @@ impl World {
         let has_history = self.list_statuses().any(|status| status.last_log >= first_backup);
         let slot = self.choose_running_slot();
         if !has_history
-            && self.list_statuses().count() >= self.settings.get_majority_count()
+            && self.list_statuses().count() > self.get_member_slots().len() / 2
             && let Some(node) = self.find_operated_replica(slot)
         {
             let backup_index = self.rng.usize(..self.operator.backups.len());

@@ -172,8 +172,9 @@ impl World {
         self.stores.iter().filter_map(move |store| Some(read_membership(&*store.read_record()?)))
     }
 
-    /// A restore can end a change in either set, if one of its stores holds the joint membership. The
-    /// choice varies, and is stable until the next change.
+    /// A restore can end a change in either set, if one of its stores holds the joint membership. If
+    /// only enrolled stores hold it, the restore needs the previous set. The choice varies, and is stable
+    /// until the next change.
     fn choose_store_set(&self, membership: &StoreMembership) -> Option<usize> {
         let holds_revision = |member: &StoreMember| {
             let record = self.stores[parse_store_index(&member.url)].read_record();
@@ -183,9 +184,11 @@ impl World {
             .list_sets()
             .filter(|set| !membership.is_joint() || set.iter().any(holds_revision));
         let mut sets = Vec::from_iter(sets.map(|set| compute_store_ids(&list_member_urls(set))));
+        if sets.is_empty() {
+            sets.push(compute_store_ids(&list_member_urls(&membership.previous_stores)));
+        }
         sets.sort();
-        let store_ids =
-            sets.get(membership.revision.set_number as usize / 2 % sets.len().max(1))?;
+        let store_ids = &sets[membership.revision.set_number as usize / 2 % sets.len()];
         let mut store_sets = self.operator.store_sets.iter().rev().copied();
         store_sets.find(|store_set| compute_store_ids(&list_store_urls(*store_set)) == *store_ids)
     }
