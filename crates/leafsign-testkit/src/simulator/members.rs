@@ -145,11 +145,15 @@ impl World {
 
     /// It waits for no reply, so requests overlap, and the leader must refuse the unsafe ones.
     fn request_random_change(&mut self, rng: &mut Rng, min_count: usize) {
-        let Some(slots) = self.find_membership().map(|it| it.replicas.slots) else { return };
+        let Some(membership) = self.find_membership() else { return };
+        let slots = membership.replicas.slots;
+        // The leader can finish a removal that its status still shows, and then accept the next one.
+        let remaining_slots =
+            membership.leaving_slot.into_iter().fold(slots, SlotSet::without_slot);
         let next_slot = Slot(slots.get_end() as u8);
         let change = match next_slot.0 < MACHINE_COUNT && rng.usize(..6) >= slots.len() - 1 {
             true => self.create_addition(next_slot),
-            false if slots.len() > min_count => {
+            false if remaining_slots.len() > min_count => {
                 ReplicaChange::Remove { slot: choose(rng, &Vec::from_iter(slots.iter())) }
             }
             false => return,
