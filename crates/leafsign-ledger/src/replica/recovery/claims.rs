@@ -156,8 +156,12 @@ impl ClaimedStores {
         let heads = slot_heads.iter().filter(|heads| {
             self.list_head_records(heads).all(|address| find_content(address).is_some())
         });
-        let heads = heads.filter_map(SlotHeads::describe_head).filter(|head| {
-            claim.is_none_or(|claim| head.is_some_and(|head| head.vote == claim.vote))
+        // A slot is claimed only if the head with its highest mark has the claim's vote.
+        let heads = heads.filter_map(|heads| match claim {
+            Some(claim) => {
+                heads.find_head().filter(|it| it.is_some_and(|it| it.vote == claim.vote))
+            }
+            None => heads.describe_head(),
         });
         StoresReport { heads: heads.collect(), ..report }
     }
