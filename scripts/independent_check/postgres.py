@@ -83,25 +83,27 @@ class PostgresStore(Store):
             server_writer.write(length + startup)
             parameters = startup[4:].split(b"\0")
             client_fault = self._faults[parameters[parameters.index(b"user") + 1].decode()]
-            write_statements = set()
+            is_write_by_statement: dict[bytes, bool] = {}
             while True:
                 header = await reader.readexactly(5)
                 body = await reader.readexactly(int.from_bytes(header[1:]) - 4)
                 # Parse starts with a statement's name and text, and Bind with a portal's and a statement's name.
                 first, second, *_ = (body[:200] + b"\0").split(b"\0")
-                if header[:1] == b"P" and second.startswith((b"INSERT", b"UPDATE")):
-                    write_statements.add(first)
+                if header[:1] == b"P":
+                    # Unnamed statements share the empty name.
+                    is_write_by_statement[first] = second.startswith((b"INSERT", b"UPDATE"))
                 fault = StoreFault(client_fault.value)
                 if fault == StoreFault.NEVER_ANSWERS:
                     await reader.read()
                 if fault in (StoreFault.NEVER_ANSWERS, StoreFault.CLOSES_CONNECTIONS):
                     break
-                if header[:1] == b"B" and second in write_statements:
+                if header[:1] == b"B" and is_write_by_statement.get(second):
                     loses_response = fault == StoreFault.LOSES_WRITE_RESPONSES
                     if fault == StoreFault.DELAYS_WRITES:
                         await asyncio.sleep(WRITE_DELAY_S)
                     if fault == StoreFault.REFUSES_WRITES or not self._admit_write(body):
                         # The server answers an unknown statement's name with an error.
-                        body = body.replace(second, b"?" * len(second), 1)
+                        body = first + b"\0?" + body[len(first) + 1 :]
+                        header = b"B" + (len(body) + 4).to_bytes(4)
                 server_writer.write(header + body)
         await responses
