@@ -26,6 +26,7 @@ A mock store refused the record after a given number of writes, or once it named
 | Its destination was used, and then one or two stores are emptied or one is rolled back | 3 | 3,570 |
 | Its three replicas grow to six with appended stores, and lose each region before and after a restore | 1 | 3,683 |
 | `upgrade-members`, `upgrade-members-faults` and the four `moves-*` scenarios, seed 1 | 6 | 109,132 |
+| `moves-a`, `moves-b` and `moves-stalled` with `--postgres`, seed 2 | 3 | 39,874 |
 
 In at least one of the first 20 cases the stall refused the command itself, so four of them repeat the two points at which old stores lag.
 A restore on the old stores was refused whenever a new store held the final membership. With appended stores, each head was in its own region's store.
@@ -53,6 +54,9 @@ The revocation is then refused, and keys sign only their reserves. If the destin
 | `keep_one_copy` | Right for safety, since the checker accepts no loss after `--nothing-lost`. It does not show that a head changed before the resumption, so it would pass if split clones always sealed. |
 | The retry in `post_message` | Right: only the documented unknown outcome is retried, with the same request ID and a timeout. It can hide a wrong refusal only if that is transient and was resent. |
 
+With `--postgres`, `moves-a` and `moves-b` first failed, because a move succeeded while two stores were to refuse writes. The proxy refused a write by renaming its statement,
+and statements have had no names since aef3e0be. So it refused nothing, and applied the faults of writes to reads too. It now names an unknown statement.
+
 ## Not reached
 
-PostgreSQL stores, reverted memory, data of releases before 0.4.0 beside a joint membership, faulty builders of trees, and a refill that finishes between a restore's read and its claim: each take-over was faster than the refill.
+Reverted memory, data of releases before 0.4.0 beside a joint membership, faulty builders of trees, and a refill that finishes between a restore's read and its claim: each take-over was faster than the refill.
