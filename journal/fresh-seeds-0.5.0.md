@@ -88,3 +88,35 @@ A replica now writes a generation's vote or mark only once it has applied that g
 ## The seeds from 500000000
 
 20,000 ran on commit 89c55d63, which has compact records, the partitioned index and trees in advance. None failed.
+
+## The seeds from 600000000
+
+These ran after joint store changes, partial copies, leaf hashes outside the archive, and approvals. **Of 6,000 on commit fcdef7e4, six failed the check of progress:** two by product bugs, and four by the simulated operator. None failed a check of safety.
+
+| commit | first seed | flags | seeds | failures |
+|---|---|---|---|---|
+| fcdef7e4 | 600000000 | none | 1,500 | 0 |
+| fcdef7e4 | 610000000 | `--all-layouts` | 1,500 | 1 |
+| fcdef7e4 | 620000000 | `--member-changes` | 1,500 | 4 |
+| fcdef7e4 | 630000000 | `--partial-copies --approvals` | 1,500 | 1 |
+| e6785264 | 640000000 | `--member-changes` | 500 | 1 |
+| 4c53bedb | 650000000 | `--member-changes` | 800 | 1 |
+| 4c53bedb | 660000000 | none | 800 | 0 |
+
+| seeds | cause | change | test |
+|---|---|---|---|
+| 630000412 | **Product.** During a move, an interrupted generation had created a second head for each slot, without a mark. A restore's plan saw only the head with the mark, and its claim saw both. So every attempt answered "another cold start has claimed the stores", and nothing advised the generation. | The plan takes the highest vote of both heads, and refuses with the generation's number. | `restore_names_a_generation_that_has_claimed_only_heads_in_the_destination` |
+| 620001290 | **Product.** A later generation's records listed other replicas than the disks did. Too few of those had answered yet, which ended the cold start's phase and dropped the records. Two replicas alternated between both sets every 170 ms, and none reported a seal. | The records outlast that phase, until the next read or a commit. | `reports_a_seal_if_the_records_of_a_later_generation_list_removed_replicas` |
+| 610000834 | **Operator.** Only enrolled stores held the joint membership, so it chose neither set. The refusal named the right store. | It configures the previous set. | The seed only |
+| 620000454 | **Operator.** Two of four replicas were left, and it waited for three before it put a backup in place. The seal advised that backup. | It needs a majority of the present replicas. | The seed only |
+| 620000478, 620001398, 640000119, 650000598 | **Operator.** It removed replicas down to two in a run with altered memory, which is meant to keep three. Two replicas that disagree both stop, as [the limits](../docs/safety.md#limits) state. | It no longer counts a leaving replica. **That is incomplete:** the last seed failed after this change, probably by a stale status. | None |
+
+The first four pass on fcdef7e4 with the changes applied, and their logs are identical up to the changed step. Each of the two tests fails without its fix. No check was changed.
+On later commits their schedules differ, so a pass there shows nothing.
+
+The first fix at first also used the highest vote in the check after a claim. A model-made review found that a claimed head without a mark could then stand in for an unfenced one with the mark.
+Commit 4c53bedb restores that check. No test failed between the two commits, so none covers this case.
+
+By reading, the second fix has a cost. A replica reads the configured stores again only while a majority of its known replicas answers. If the records list replicas that never answer, and the stores are then emptied, it needs a restart.
+
+No simulator test has an operator empty one disk of two replicas that disagree. That rescue would end the last row's failures, and check the manual's remedy.

@@ -29,7 +29,7 @@ The number of a generation is always true: the operator repeats it only on the s
 
 | action | when | counter |
 |---|---|---|
-| Puts a random backup on one replica | A restore is allowed, and no running replica has the first backup's entries. | |
+| Puts a random backup on one replica | A restore is allowed, a majority of the present replicas runs, and no running replica has the first backup's entries. | |
 | Abandons every missing replica | In each restore | |
 | Accepts the loss of keys | A refusal names them. | `accepted_key_losses` |
 | Starts a generation | Most stores were emptied or rolled back. Or a restore's refusal advises it, or asks for `--stores-intact` after one store's rollback; and stores were damaged as above, or a generation was asked for before. | `cold_start.generation` |
