@@ -93,7 +93,7 @@ At 200/s each signature is a commit of its own, with six fsyncs. Only fewer mess
 The applier starts the page reads of an entry when it is appended, and those of a lookup when it is queued (`work/lookahead.rs`). A finished read is cached as "no binding below the runs' end", so the later probe covers only newer records.
 This costs a second probe, so it ends after 64 batches without a read. One of the eight reading threads prefers old retries, which a saturated disk would otherwise starve.
 
-**Its gain is not shown.** Both runs at ten years on the idle machine hit their timeout of 100 s before the first aged row.
+**Its own gain is not shown.** With all these changes, [the rates at ten years](request-partitions.md#results) are 19% to 45% higher, and p99 at 12,000/s is 9.8 instead of 77 ms; those are single runs on different VMs.
 The only comparison ran both variants at once, on a machine with a load average above 100, with one year of history and 20 million indexed requests:
 
 | | without | with |

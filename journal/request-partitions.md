@@ -34,18 +34,24 @@ A signer's batch mixes teams and has one reply, so a slow retry must leave its b
 
 ## Results
 
-The manual has the figures at ten years. Against the targets:
+The manual has the figures at ten years, from one run of each command on 0a2c5bcc. The earlier ones, from one run of 4 s, precede [the ledger's pipeline and its read-ahead](ledger-pipeline.md). Against the targets:
 
 | target | result |
 |---|---|
-| A hot key at half a million bindings a second | Missed: 213,000/s, which is 74% of the same run's new ledger |
-| 100,000/s over 64 keys | Missed with the scaled budget: 48,000/s. With the default budget, which the thinned keys fit in, 103,000/s. |
-| p99 within 5 ms of a new ledger's | Missed: 77 against 10 ms, and 17 ms in the run with the default budget |
-| 8 GB of memory | Not measured at full size. The largest RSS was 1.6 GB, with one full key. |
+| A hot key at half a million bindings a second | Missed: 310,000/s, which is 64% of the same run's new ledger; earlier 213,000/s. A key with 4.7 million indexed requests reached 329,000/s, so the filter's size is probably not the cause. |
+| 100,000/s over 64 keys | Missed with the scaled budget: 57,000/s, earlier 48,000/s. With the default budget, which the thinned keys fit in, 125,000/s, earlier 103,000/s. |
+| p99 within 5 ms of a new ledger's | Met in one run each: 9.8 against 9.4 ms with the scaled budget, and 11.5 against 10.1 ms with the default. Earlier it was missed, with 77 and 17 ms, on another VM. |
+| 8 GB of memory | Not measured at full size. The largest RSS was 1.7 GB, with one full key. |
+| 120 bytes per signature | Not shown: 148 bytes in one round of 24 s, which include temporary files of leaf hashes. |
+| Any audit lookup in 100 ms | At most 7.6 ms for three lookups of one binding. The synthetic runs' tables are empty, so this is a lower bound. |
 | A quiet team's p99 at most doubles beside old retries | Missed at 32,000 retries a second: 2.6 times. New requests at that rate cost it more, 4.5 times, so the index is probably not the cause. Met at 12,500 a second (5.3 and 8.1 ms; dev build, busy machine). |
 
-The applier's CPU time does not explain the misses: 6.6 µs per binding would allow 150,000/s. It waits for the reads, and three replicas read about 100 MB/s each from the disk that also took their logs' syncs.
+The applier's CPU time does not explain the miss over 64 keys: 4.7 µs per binding would allow 210,000/s. Each of the three replicas read 111 MB/s from the disk that also took their logs' syncs.
+On the hot key it takes 2.5 µs instead of 1.6, with hardly a read, which limits the rate to 400,000/s.
 That the disk was the limit is a guess; no run had a disk per replica. The changes were not timed one by one.
+
+The ageing takes 115 to 148 s, which is why runs with a timeout of 100 s gave no figure. Deleting the synthetic history took another 290 s, which had not been expected.
+So the run with the scaled budget hit its timeout during the deletion, after its last row, and `soak-run` hit its timeout in the second of seven rounds.
 
 The first `retry-run` gave a quiet p99 of 23 and 126 ms without and with retries on release 0.4.0, and of 24 and 83 ms on this one (one run each, busy machine, dev build against a release build).
 It retried mostly the latest chunk, which a replica assumes to be in the page cache, so it hardly reached the read pool. Six runs of the corrected program then hit a timeout of 70 s, which looked like a stall of the read pool.
@@ -53,7 +59,7 @@ It was the set-up, which waited for two checkpoints of each replica in turn, so 
 
 ## What is left
 
-- The applier waits for the page reads of new requests. It could start those of the next entries first.
+- `soak-run` at ten years has finished only its first round, which has no fault. Restart times, unchanged retries and the check of its histories are not measured at that age.
 - A full run keeps its filters on disk, so the index grows from about 26 to 29 bytes per binding.
 - A start rebuilds a missing run, or one with a damaged footer, by itself. If one of its records is damaged too, it still discards all later runs, which at that age takes days.
 - `age-ledger` has not been compared with a real fill. `aged-run --real` does that, but its one run of 45 million bindings ended at the stand-ins' limit of logins. A real fill reaches its first partition only at 32 GiB per replica.
