@@ -119,7 +119,9 @@ impl Fixture {
     /// Replaces the replicas' data with the backup in `directory`.
     pub fn restore_backup(&self, directory: &str) {
         (0..3).for_each(|slot| std::fs::remove_dir_all(self.get_data_directory(slot)).unwrap());
-        self.run(&format!("cluster restore --backup {directory} --data-dir cluster/data/ledger-0"));
+        let args = format!("cluster restore --backup {directory} --data-dir cluster/data/ledger-0");
+        // Until `dev` rewrites it, the operator file names ports that another test of this fixture may use.
+        expect_success(self.create_command(&args).env_remove("LEAFSIGN_OPERATOR_CONFIG"));
     }
 
     pub fn create_client(&self, team: &str) -> Client {
