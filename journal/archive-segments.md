@@ -44,7 +44,7 @@ The last step's changes were not timed one by one. Wrong guesses:
 
 The appending thread is slower than in 0.1.0 beyond 25 million bindings, and the process takes about three times the CPU time: each binding is sorted once
 and merged up to six times, in five tables. A new request probes one filter per run older than 4 GiB, so the rate falls with the age of the key
-(docs/storage.md). Merging beyond 32 GiB would stop that, but a merge holds its filters twice and its files twice.
+(docs/internals/storage.md). Merging beyond 32 GiB would stop that, but a merge holds its filters twice and its files twice.
 
 Leaf hashes of finished trees stay in the archive: removing them would leave holes in a stream whose offsets the state names.
 
@@ -69,7 +69,7 @@ runs two searches at a time. Teams take turns, and a search whose caller has tim
 Applying needs a damaged record only for a retry of its request, or for any request if the record is in the last chunk at startup.
 A run is rebuilt if its last record does not match the archive; earlier ones are not compared. The checksums of its frames are masked with the file's name and their position.
 
-`cargo bench -p leafsign-ledger --bench storage -- --binding-count 100000000 --row-count 4`, on the machine of docs/storage.md.
+`cargo bench -p leafsign-ledger --bench storage -- --binding-count 100000000 --row-count 4`, on the machine of docs/internals/storage.md.
 Storage alone, with 10^8 bindings of 1,000 keys and 8-byte request IDs, over three runs on the idle VM:
 
 | measurement | result | 0.1.0 |
@@ -88,7 +88,7 @@ Storage alone, with 10^8 bindings of 1,000 keys and 8-byte request IDs, over thr
 ## Growth
 
 Figures are single runs, unless stated, on a 32-vCPU AMD EPYC (Zen 5) VM with ext4. *Cold* means evicted from the VM's page cache.
-[`archive-run`](../docs/testing.md#measuring-one-part), with 10^8 bindings of one key and 36-byte request IDs:
+[`archive-run`](../docs/internals/testing.md#measuring-one-part), with 10^8 bindings of one key and 36-byte request IDs:
 
 | measurement | result |
 |---|---|

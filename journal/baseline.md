@@ -30,7 +30,7 @@ These commits were measured only together; [signer-throughput.md](signer-through
 so some requests waited while others were served. The cause was not isolated. Candidates are the signer's limit of 250 submissions per second,
 which is newer than the baseline, and waits for trees when the hottest key changes.
 
-The other figures in docs/performance.md are from f022598, on the same kind of machine (family 25, model 1); its Zen 5 signer rates are from cbdf191.
+The other figures in docs/reference/performance.md are from f022598, on the same kind of machine (family 25, model 1); its Zen 5 signer rates are from cbdf191.
 
 ## After the last fix
 The baseline against cbdf191, which paces tree jobs, on a nearly idle 32-vCPU Zen 5 VM. Three alternating runs of

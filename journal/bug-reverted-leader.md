@@ -8,7 +8,7 @@ In a second case, a longer fork that nobody had acknowledged refused its vote to
 
 **Cause.** A follower marked whatever its leader sent, so one ballot could have marks on two forks. A voter compared the ends of the logs, even across forks.
 
-**Fix.** H12 of [Safety](../docs/safety.md#reservation-stores). The leader's head follows one fork, and only one fork reaches a majority without the leader, so a follower waits for either.
+**Fix.** H12 of [Safety](../docs/internals/safety.md#reservation-stores). The leader's head follows one fork, and only one fork reaches a majority without the leader, so a follower waits for either.
 The leader's acknowledgement shows the first, and each append repeats it for a follower that lags or has missed it. Followers tell each other of their fsyncs for the second.
 The rule only delays acknowledgements, so it needs no new format or version. Followers of a leader of release 0.3.0 mark at once.
 
@@ -20,7 +20,7 @@ The rule only delays acknowledgements, so it needs no new format or version. Fol
 | Find the dead fork in the election | The head would have to list the hashes of all uncommitted entries. |
 
 **Cost.** A commit also waits for the shorter of the leader's write of its head and one message between the followers. With a follower down, that is the write, of which
-[Store servers](../docs/stores.md) has the times. Each follower sends the others one more small frame for each fsync. The simulator's limits on latency hold unchanged; real stores were not measured.
+[Store servers](../docs/operating/stores.md) has the times. Each follower sends the others one more small frame for each fsync. The simulator's limits on latency hold unchanged; real stores were not measured.
 
 **Tests.** The `liveness` model now requires an election after any revert of the leader. `consensus/tests/mark_limit.rs` and the simulator's `reverted_leader.rs`
 fail with the mutants `MarksAnyFork` and `ComparesEndsOfForks`, which are the old behaviour.

@@ -15,4 +15,4 @@ A seal must rest on statuses that were sent after its diagnosis. But `check_grou
 ## A similar seed is a stated limit
 
 In seed 102009212 the cluster has one store. One replica restarted while another still reported its head as unavailable after an isolation, so the third reported `Unconfirmed` for 200 ms.
-That is [the documented wait](../docs/recovery.md#a-replica-restarted-while-another-is-down). The simulator does not exempt it, because `get_store_failure_end_ms` ignores an isolation that names no store.
+That is [the documented wait](../docs/operating/recovery.md#a-replica-restarted-while-another-is-down). The simulator does not exempt it, because `get_store_failure_end_ms` ignores an isolation that names no store.

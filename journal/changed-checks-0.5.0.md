@@ -42,7 +42,7 @@ This review is model-made, and independent of the changes. It read the differenc
 | tests | verdict |
 |---|---|
 | Models `timeline`, `lineage`, `retirement` and `switch`, and the receipts and clocks of `restore` | Gone with their state. Judged by their lists of mutants. |
-| The rest of `restore` | `cold_start` keeps nine mutants and one limit. Three of the mutants cite rule S10, which `docs/safety.md` no longer has. |
+| The rest of `restore` | `cold_start` keeps nine mutants and one limit. Three of the mutants cite rule S10, which `docs/internals/safety.md` no longer has. |
 | Models `kept_history` and `records` | Moved or renamed, with the same bounds and mutants. |
 | Plans: receipts, stop times, the refill of most stores, repeated ballots and marks after a seal | Gone with their state. |
 | Plans: restores in any order, and stores that are empty or went back | As strict: they assert each generation's exact leaves. The sequence has three generations, where it had seven restores. |

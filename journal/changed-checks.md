@@ -155,7 +155,7 @@ Only the unreleased version's golden log changed.
 | check | verdict |
 |---|---|
 | `moves-stalled`, `moves-take-over` | Restored: a restore must succeed at once. Both passed with seed 1. |
-| Step "one region" | Stricter for safety than its first form: the reverted majority must not sign. It accepts `--nothing-lost` only if the status advises it, as [the manual](../docs/recovery.md#a-replica-restarted-while-another-is-down) states. It passed with seed 1. |
+| Step "one region" | Stricter for safety than its first form: the reverted majority must not sign. It accepts `--nothing-lost` only if the status advises it, as [the manual](../docs/operating/recovery.md#a-replica-restarted-while-another-is-down) states. It passed with seed 1. |
 | `COMMIT_LAG_S` | It stays at 0.25 s. A follower can answer before the leader logs that commit. The heads do not close this gap for a copy under load: their marks have moved beyond its log, and prove nothing (H6). Three histories with 37 restores also passed with 0 s, but no rule guarantees that. It exempts no reused leaf, and no backup. |
 | Voided bindings (2 s, and "The exemption, narrowed"), and the skip after a crash during an upgrade | Only release 0.2.0 has these exemptions now. |
 | The three steps that changed with heads | They stay: a replica votes only with its store. |

@@ -6,7 +6,7 @@ were only searched: for repeated lines, unused items and names.
 
 ## One request
 
-The path is linear: [the architecture](../docs/architecture.md#one-request) now lists its functions in order. Three things
+The path is linear: [the architecture](../docs/internals/architecture.md#one-request) now lists its functions in order. Three things
 made a reader go back and forth:
 
 - The table named only `core` for three steps, and omitted `engine.rs` and `jobs`, where the signature is made.

@@ -7,7 +7,7 @@ repository, on 2027-01-07, against `leafsign dev` and a release build.
 
 ## wolfBoot
 wolfBoot 2.9.0 (commit 5c07c379) with the wolfSSL commit that it pins (5418d6cf, 5.9.2), on its `sim` target, with two levels, H15 and W8.
-The key came from `key create --profile wolfboot`, and the steps are those of docs/devices.md. The image was wolfBoot's test application.
+The key came from `key create --profile wolfboot`, and the steps are those of docs/using/devices.md. The image was wolfBoot's test application.
 
 | image | the bootloader's output |
 |---|---|
@@ -42,7 +42,7 @@ Options:
 - A command that reads the bundle (chosen). The bundle names the LMS key of each role, so the wrong role or key is refused before a leaf is spent.
 
 The check used Caliptra's `caliptra-image-app` and its `ImageVerifier` with its LMS driver, on software hashes and a software ECDSA, for an unprovisioned device.
-The ECDSA signatures came from Vault 2.0.1, by the commands of docs/devices.md.
+The ECDSA signatures came from Vault 2.0.1, by the commands of docs/using/devices.md.
 
 | bundle | 79b296e16 (2.x) | rom-1.2.1 |
 |---|---|---|

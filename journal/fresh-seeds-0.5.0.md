@@ -64,7 +64,7 @@ That commit lacks later features, such as trees in advance and the partitioned i
 |---|---|---|---|
 | 400010782 | A generation's coordinator led without a head, and a follower's store was emptied before the first commit. The leader heard a majority, so it never resigned, and nothing sealed. | Such a leader counts only followers with heads. | `seals_if_a_claimed_head_is_lost_before_the_first_commit_of_a_leader_without_one` |
 | 400013759 | A span lacked its checksum, and every peer's copy ended inside it, at a lost block. Each copy counted as a repair, so the span never counted as lost, and the applier waited. | A repair checks its first span again. | `keeps_reporting_a_span_after_a_copy_that_ends_before_its_misplaced_record` |
-| 400025639 | **A retry got a new leaf,** after `cluster accept-archive`. Its binding had been overwritten on two replicas, whose indexes lacked it, and its block was then lost on all three. No leaf was reused. | None: that is [the command's stated effect](../docs/storage.md#records-from-before-release-040). The checker excuses only `accept-lost-records`, so it still fails such a seed. | |
+| 400025639 | **A retry got a new leaf,** after `cluster accept-archive`. Its binding had been overwritten on two replicas, whose indexes lacked it, and its block was then lost on all three. No leaf was reused. | None: that is [the command's stated effect](../docs/internals/storage.md#records-from-before-release-040). The checker excuses only `accept-lost-records`, so it still fails such a seed. | |
 | 400076824 | The check of S1 failed, although every store held the ceiling. An interrupted recovery with a fast clock had claimed a higher epoch of the same generation, in stores that were emptied since. The checker takes that claim for the latest set. | None; the checker is wrong. | |
 | 400092500 | A replica lost its disk 1.1 s after an isolation of it and a peer had ended. That peer had not reached its store again, so the status named H10's wait. The checker allows this for 5 s after a store's failure, but does not count the isolation of a replica as one. | None. The run ends at the report, so that the wait ends by itself is inferred. | |
 
@@ -109,7 +109,7 @@ These ran after joint store changes, partial copies, leaf hashes outside the arc
 | 620001290 | **Product.** A later generation's records listed other replicas than the disks did. Too few of those had answered yet, which ended the cold start's phase and dropped the records. Two replicas alternated between both sets every 170 ms, and none reported a seal. | The records outlast that phase, until the next read or a commit. | `reports_a_seal_if_the_records_of_a_later_generation_list_removed_replicas` |
 | 610000834 | **Operator.** Only enrolled stores held the joint membership, so it chose neither set. The refusal named the right store. | It configures the previous set. | The seed only |
 | 620000454 | **Operator.** Two of four replicas were left, and it waited for three before it put a backup in place. The seal advised that backup. | It needs a majority of the present replicas. | The seed only |
-| 620000478, 620001398, 640000119, 650000598 | **Operator.** It removed replicas down to two in a run with altered memory, which is meant to keep three. Two replicas that disagree both stop, as [the limits](../docs/safety.md#limits) state. | It no longer counts a leaving replica. **That is incomplete:** the last seed failed after this change, probably by a stale status. | None |
+| 620000478, 620001398, 640000119, 650000598 | **Operator.** It removed replicas down to two in a run with altered memory, which is meant to keep three. Two replicas that disagree both stop, as [the limits](../docs/internals/safety.md#limits) state. | It no longer counts a leaving replica. **That is incomplete:** the last seed failed after this change, probably by a stale status. | None |
 
 The first four pass on fcdef7e4 with the changes applied, and their logs are identical up to the changed step. Each of the two tests fails without its fix. No check was changed.
 On later commits their schedules differ, so a pass there shows nothing.

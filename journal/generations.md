@@ -66,4 +66,4 @@ after a restart. That is how a restore tells a fork from a log that merely ends 
 ## What is no longer detected
 
 The lineage noticed some sequences of a rollback of most stores, a false assertion and a later restore. Those have already broken the fault
-model, and each of the lineage's false seals would now cost a generation, so it was deleted. They are limits in `docs/safety.md`.
+model, and each of the lineage's false seals would now cost a generation, so it was deleted. They are limits in `docs/internals/safety.md`.

@@ -115,7 +115,7 @@ Heap trimming did not recur in these benchmarks (at most 632 page faults per pro
 ## Against the goals
 
 Thousands of cycles per leaf or signature, and ratios to purecrypto, with an idle sibling hyperthread. Building and signing are timed on 32 leaves.
-docs/library.md has the benchmark's medians.
+docs/reference/library.md has the benchmark's medians.
 
 | | Goal | W8 before | W8 | W4 before | W4 |
 |---|---|---|---|---|---|

@@ -76,7 +76,7 @@ Longest time without any signature in the last run:
 ## Not covered
 
 Partitions, clock jumps, memory snapshots, lost unsynced writes (SIGKILL leaves the page cache intact), a full disk, peak load,
-and HTTP/2 under faults. The simulator and the fault runs cover some of these; see [testing](../docs/testing.md).
+and HTTP/2 under faults. The simulator and the fault runs cover some of these; see [testing](../docs/internals/testing.md).
 
 ## Review of the two replaced checks
 
@@ -258,7 +258,7 @@ A request's turn always takes work, and a thread that passes over a due slice wa
 If a batch takes 20 ms or more on one thread, or 40 ms or more on two, every decision falls in a request's turn, and no foreground thread runs a slice.
 Batches have up to 64 signatures, so a saturated signer that gets a fraction of its cores can reach that, and its idle-priority threads then get little time too.
 Building resumes when the queue empties, at the latest when the keys run out of built trees. This costs latency and affects none of P1 to P5,
-but the share that docs/architecture.md guarantees does not hold then. The unit test has steps of 1 ms and cannot show it. It was not reproduced.
+but the share that docs/internals/architecture.md guarantees does not hold then. The unit test has steps of 1 ms and cannot show it. It was not reproduced.
 
 ### Review of 248eb36 and 58fee5b
 By reading only. **The tie now goes to the lowest slot, as in `Survey::choose_founder`.** The known commit index equals the one that `Reviewer` uses,

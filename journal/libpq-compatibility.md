@@ -23,7 +23,7 @@ The chains that webpki cannot parse are verified by `leafsign-trust`, which refu
 
 A store's ID hashes its host, port and database. It still comes from the URL alone, so that all machines agree, and a test pins the texts of earlier releases. The one change is a `+` in the parameter `host`, `user` or `dbname`, which was a space.
 
-Passwords in URLs and lists of hosts stay refused; [the manual](../docs/stores.md#urls-and-certificates) has the reasons.
+Passwords in URLs and lists of hosts stay refused; [the manual](../docs/operating/stores.md#urls-and-certificates) has the reasons.
 
 ## Credential files
 

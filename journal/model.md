@@ -4,7 +4,7 @@ This describes release 0.2.0. [heads-model.md](heads-model.md) replaces all but 
 
 ## Problem
 The rules for elections, cold starts, reservation stores and restores fail only after 10 to 20 specific steps, which a test or a random simulation rarely takes.
-So seven small explicit-state models (stateright; `leafsign-testkit/src/model`) check them exhaustively within bounds. [Testing](../docs/testing.md#model) has the commands; `-- --nocapture` prints every counterexample.
+So seven small explicit-state models (stateright; `leafsign-testkit/src/model`) check them exhaustively within bounds. [Testing](../docs/internals/testing.md#model) has the commands; `-- --nocapture` prints every counterexample.
 
 ## The models
 Each one assumes what the others show. None runs the production code; the simulator does that.

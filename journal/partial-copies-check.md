@@ -43,7 +43,7 @@ It is one run of a debug build on a machine at a load of over 100, with a synthe
 ## Finds
 
 1. **Without a usable full copy, the status gave advice that never helps.** With both full copies emptied, all three replicas became partial, and the status said that they fetch the history in the background.
-   With both on earlier snapshots, it blamed the partial copy's disk, and `recover` timed out. The status now names the cause, and [the manual](../docs/partial-copies.md#if-no-full-copy-is-left) has the steps.
+   With both on earlier snapshots, it blamed the partial copy's disk, and `recover` timed out. The status now names the cause, and [the manual](../docs/operating/partial-copies.md#if-no-full-copy-is-left) has the steps.
 2. **`verify-backup` passed an index that was damaged before its upload.** A part's hash covers the bytes as the replica sent them. The restored replica rejected the file, and fetched it again from the same objects.
    `verify-backup` now checks the frames too. The upload still does not: the source would have to read a run of several GB within one request's timeout.
 

@@ -1,6 +1,6 @@
 # Voting before the history has arrived
 
-[Partial copies](../docs/partial-copies.md) describes the behaviour. This entry has the reasons.
+[Partial copies](../docs/operating/partial-copies.md) describes the behaviour. This entry has the reasons.
 
 ## Problem
 

@@ -41,7 +41,7 @@ The exception, 93 ms, was the second in which a backup of 368 MB ended. While a 
 
 Separate virtual machines (AMD EPYC with AVX-512): 60 signers of 2 cores, replicas of 8 cores, and 3 to 12 load machines of 8 cores, set up with
 `cluster init`. Round trips are 65 ms (central to west), 80 ms (central to europe) and 140 ms, so the floor of a request is 65, 65 and 80 ms.
-The load has 1,000 keys, 300 teams, a changing hot key and 2% retries, with [these commands](../docs/testing.md#several-load-machines).
+The load has 1,000 keys, 300 teams, a changing hot key and 2% retries, with [these commands](../docs/internals/testing.md#several-load-machines).
 Each row is one run. The histories of its load machines were checked together, with no violation. Those machines' clocks drifted up to 174 ms apart, and the checker was told so.
 
 The machines' traffic goes through tunnels that use their own cores, with packets of 60,000 bytes. Their speed differs by up to 2x, and some lost 10% to 40% of their time to other tenants.
@@ -71,7 +71,7 @@ the default 4 MiB send buffer, at 36 MB/s.
 
 ### Faults
 
-12,000/s under the [`schedule`](../docs/testing.md#fault-runs) of faults, with real power loss. No request failed, and no leaf was skipped.
+12,000/s under the [`schedule`](../docs/internals/testing.md#fault-runs) of faults, with real power loss. No request failed, and no leaf was skipped.
 The targets are a p99 of 300 ms and a p99.9 of 1.5 s over the whole run, and a longest gap of 1 s, or 2 s when a region goes silent. All are met.
 
 | p99 / p99.9 / maximum / longest gap, in ms | 5 replicas (2 + 2 + 1), c78fdf1 | 3 replicas, 3681a50 | 3 replicas and 12 signers, 194f7e1 |
@@ -104,7 +104,7 @@ No promise was violated, and no leaf was skipped.
 | The leader's region is silent for 25 s | 0 | 1,222 / 1,665 / 2,116 / 1,246 |
 
 **The first failover over a new connection misses the target of 1 s**, because the backlog waits for TCP's slow start. In two more runs with three such failovers each, the longest gap was 1,086 ms by default,
-and 665 ms with [a larger initial window](../docs/deployment.md#links-between-nodes).
+and 665 ms with [a larger initial window](../docs/operating/deployment.md#links-between-nodes).
 
 ### Scaling
 
@@ -127,4 +127,4 @@ One region then takes 8,000/s, or 2,000/s per signer; with 3 signers it would ta
 ### Overload
 
 `fault-run --replicas 3 --signers 9 --rate 8000 --keys 4 --params h15w2/h10w4 slow-links --bandwidth 1200000 --seconds 15`, on one Zen 5 machine, limits the links between replicas to less than the load needs.
-In one run the cluster returned 7,440 to 7,590 signatures/s during the limit, and no request failed. [Architecture](../docs/architecture.md#overload) has the mechanisms.
+In one run the cluster returned 7,440 to 7,590 signatures/s during the limit, and no request failed. [Architecture](../docs/internals/architecture.md#overload) has the mechanisms.

@@ -1,6 +1,6 @@
 # Figures of release 0.3.0, against 0.2.0
 
-[Performance](../docs/performance.md) has the method and the current figures. This entry has each run, on 6e4812f unless stated. Triples are milliseconds in central, west and europe.
+[Performance](../docs/reference/performance.md) has the method and the current figures. This entry has each run, on 6e4812f unless stated. Triples are milliseconds in central, west and europe.
 Each region also has a store of 2 cores and four load machines of 8. Release 0.2.0 cannot use PostgreSQL, so it has an S3 mock that answers at once.
 `bench check --ledger` found no violation in any run of 6e4812f, and no request failed unless stated.
 

@@ -147,7 +147,7 @@ now 250 a second with a burst of 16, which adds up to 4 ms under load and nothin
 
 ## The resulting rules
 
-docs/architecture.md explains the two stages.
+docs/internals/architecture.md explains the two stages.
 
 | part | rule |
 |---|---|

@@ -300,7 +300,7 @@ These failures were errors of the simulator. Each change follows the design's te
 - `RaftFailureInRevertedMajority` was not a stated limit. It was needed in 3 of 5,000 dev-profile seeds, all for debug assertions.
 
 ### Review of the exemptions
-A model that wrote neither the simulator nor the ledger compared each exemption with docs/safety.md. Neither of the two loosened checks was exactly a stated limit.
+A model that wrote neither the simulator nor the ledger compared each exemption with docs/internals/safety.md. Neither of the two loosened checks was exactly a stated limit.
 
 | exemption | verdict | change |
 |---|---|---|

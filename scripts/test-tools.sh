@@ -13,7 +13,7 @@ install_test_tools() {
     local program
     for program in cargo cc curl ip micromamba mkfs.ext4 openssl python3 unshare xz; do
         command -v $program >/dev/null ||
-            { echo "the tests need $program; see docs/testing.md" >&2 && return 1; }
+            { echo "the tests need $program; see docs/internals/testing.md" >&2 && return 1; }
     done
     [ -x .venv/bin/pip ] || python3 -m venv .venv
     .venv/bin/pip install --quiet --disable-pip-version-check --requirement scripts/requirements.txt
@@ -48,14 +48,14 @@ unpack_debian_packages() (
 # It tests the approvers' page.
 install_chromium() {
     [ "$(id -u)" = 0 ] && command -v apt-get >/dev/null ||
-        { echo "the tests need chromium; see docs/testing.md" >&2 && return 1; }
+        { echo "the tests need chromium; see docs/internals/testing.md" >&2 && return 1; }
     apt-get update --quiet --quiet
     DEBIAN_FRONTEND=noninteractive apt-get install --quiet --quiet --no-install-recommends --no-upgrade chromium
 }
 
 # conda-forge has no PgBouncer.
 install_pgbouncer() {
-    command -v apt-get >/dev/null || { echo "the tests need pgbouncer; see docs/testing.md" >&2 && return 1; }
+    command -v apt-get >/dev/null || { echo "the tests need pgbouncer; see docs/internals/testing.md" >&2 && return 1; }
     [ "$(id -u)" != 0 ] || apt-get update --quiet --quiet
     unpack_debian_packages "$1" pgbouncer $(apt-cache depends pgbouncer | grep -oP 'Depends: \Klib(c-?ares|event)\S*')
     mkdir -p "$1/bin"

@@ -1,5 +1,5 @@
 # Alert rules for any number of clusters. The labels `job` and `cluster` identify a cluster, so every
-# aggregation keeps them. A job's name starts with "leafsign". See docs/monitoring.md.
+# aggregation keeps them. A job's name starts with "leafsign". See docs/operating/monitoring.md.
 groups:
   - name: leafsign
     rules:
@@ -15,7 +15,7 @@ groups:
           unless max by (job, cluster, key) (leafsign_key_reuse_suspected offset 7d) == 1
         labels: { severity: critical }
         annotations:
-          summary: Two histories may have used a leaf of key {{ $labels.key }}; see docs/recovery.md.
+          summary: Two histories may have used a leaf of key {{ $labels.key }}; see docs/operating/recovery.md.
       - alert: LeafsignNoSignerReady
         expr: >-
           group by (job, cluster) (up{job=~"leafsign.*"} or leafsign_signer_ready)

@@ -234,7 +234,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, key: k }
             exp_annotations:
-              summary: Two histories may have used a leaf of key k; see docs/recovery.md.
+              summary: Two histories may have used a leaf of key k; see docs/operating/recovery.md.
       - { alertname: LeafsignKeySuspect, eval_time: 7d1h }
   - interval: 1m
     input_series:

@@ -1,4 +1,4 @@
-//! The binary reply of `sign-batch`, which holds each tree's certificate once. docs/api.md defines it.
+//! The binary reply of `sign-batch`, which holds each tree's certificate once. docs/reference/api.md defines it.
 
 use std::collections::HashMap;
 

@@ -1,4 +1,4 @@
-//! JSON bodies of the HTTP API that the ledger never sees. docs/api.md lists the routes.
+//! JSON bodies of the HTTP API that the ledger never sees. docs/reference/api.md lists the routes.
 
 use std::collections::BTreeSet;
 

@@ -1,7 +1,7 @@
 //! The files of a replica: the Raft log, the archive with its indexes, and small documents.
 //!
 //! Every call blocks and uses only [`FileSystem`], so a simulator can run it inline.
-//! docs/storage.md describes the formats.
+//! docs/internals/storage.md describes the formats.
 
 #![forbid(unsafe_code)]
 

@@ -2,7 +2,7 @@
 //!
 //! A link carries frames of three priorities. Those of one priority arrive in order and reliably
 //! until the link resets, and frames are dropped while it is down. The peer's role comes from its
-//! certificate. docs/architecture.md gives an overview of the protocol.
+//! certificate. docs/internals/architecture.md gives an overview of the protocol.
 //!
 //! | channel | recovery packets | slows down for |
 //! |---|---|---|

@@ -1,4 +1,4 @@
-//! Prometheus metrics of a node's links to the replicas; docs/monitoring.md describes them.
+//! Prometheus metrics of a node's links to the replicas; docs/operating/monitoring.md describes them.
 
 use std::fmt;
 

@@ -25,8 +25,7 @@ use crate::profiles::{ProfileName, format_next_steps};
 use crate::time::{format_time, parse_duration_seconds};
 use crate::{GlobalOptions, UsageError};
 
-const SUSPECT_ADVICE: &str =
-    ": two histories may have used one leaf; see \"A key is suspect\" in docs/recovery.md";
+const SUSPECT_ADVICE: &str = ": two histories may have used one leaf; see \"A key is suspect\" in docs/operating/recovery.md";
 const CAPACITY_BAR_LEN: u64 = 40;
 
 #[derive(clap::Subcommand)]
@@ -93,7 +92,7 @@ pub enum Action {
 pub struct CreateArgs {
     name: String,
     /// One or two levels, top first: heights 5, 10, 15, 20, 25; w 1, 2, 4, 8. Permanent; OpenSSL and
-    /// CNSA 2.0 allow only one level (docs/devices.md) [default: h15w8/h15w8]
+    /// CNSA 2.0 allow only one level (docs/using/devices.md) [default: h15w8/h15w8]
     #[arg(long, value_parser = parse_params)]
     params: Option<String>,
     /// sha256, sha256-192, shake256 or shake256-192 [default: sha256]
@@ -362,7 +361,7 @@ fn format_quorum(key: &KeyStatus) -> String {
         (0, _) => "none required".into(),
         (count, Some(team)) => format!("{count} by the approvers of team {team}"),
         (count, None) => format!(
-            "{count} by approvers that the operator issues, since a restore; see docs/approvals.md"
+            "{count} by approvers that the operator issues, since a restore; see docs/using/approvals.md"
         ),
     }
 }

@@ -1,7 +1,7 @@
 //! Backups: generations of the ledger, as immutable objects in a directory or a bucket.
 //!
 //! A generation is a manifest, a checkpoint, and the pieces of the archive prefix that it names.
-//! Generations share pieces. Seeds are only wrapped. docs/storage.md describes the format.
+//! Generations share pieces. Seeds are only wrapped. docs/internals/storage.md describes the format.
 
 mod checkpoint;
 mod history;

@@ -217,7 +217,7 @@ impl Replica {
         };
         Err(OperatorError::Refused(format!(
             "the ledger lacks the unauthenticated mark of {}, so it may have been rolled back: see \
-             \"A signer has a missing mark\" in docs/recovery.md",
+             \"A signer has a missing mark\" in docs/operating/recovery.md",
             signer.name.escape_debug()
         )))
     }

@@ -170,7 +170,7 @@ impl fmt::Display for SealAdvice {
             (Some(_), urls) => write!(
                 formatter,
                 " These stores are unavailable: {}. An unreachable or wrong server is not lost: repair it, and \
-                 check the status again. Only for destroyed stores, see docs/recovery.md.",
+                 check the status again. Only for destroyed stores, see docs/operating/recovery.md.",
                 urls.join(", ")
             ),
         }

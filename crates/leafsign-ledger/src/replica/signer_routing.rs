@@ -305,7 +305,7 @@ impl Replica {
 fn describe_missing_mark(mark: Mark) -> Readiness {
     Readiness::Sealed(format!(
         "the ledger lacks this signer's unauthenticated mark at {}; other signers may still serve, \
-         see \"A signer has a missing mark\" in docs/recovery.md",
+         see \"A signer has a missing mark\" in docs/operating/recovery.md",
         mark.position
     ))
 }

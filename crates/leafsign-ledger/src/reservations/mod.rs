@@ -1,7 +1,7 @@
 //! The reservation stores: the state that no snapshot or restore of the cluster rolls back.
 //!
 //! Each store holds a copy of the [`Record`] of ceilings, and each slot has a [`Head`] in one store.
-//! Both change only by compare-and-swap. docs/safety.md has the rules.
+//! Both change only by compare-and-swap. docs/internals/safety.md has the rules.
 //!
 //! | type | job |
 //! |---|---|

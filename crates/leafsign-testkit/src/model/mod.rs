@@ -1,7 +1,7 @@
 //! Explicit-state models of the ledger's protocols.
 //!
 //! Each model has bounds that make it finite, and mutants that each remove one rule.
-//! docs/safety.md has the rules (D1, H1 and so on), and journal/heads-model.md the results.
+//! docs/internals/safety.md has the rules (D1, H1 and so on), and journal/heads-model.md the results.
 //!
 //! - [`heads`]: Any number of snapshots and clones reuses no leaf, across elections, restores,
 //!   checkpoints and new heads.

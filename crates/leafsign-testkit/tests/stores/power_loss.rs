@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use crate::directory::format_url;
 use crate::{HEAD, open_store, write_object};
 
-const MANUAL: &str = include_str!("../../../../docs/stores.md");
+const MANUAL: &str = include_str!("../../../../docs/operating/stores.md");
 const MINIO_MOUNT_OPTIONS: &str = "defaults,dirsync";
 /// Of each object, before a cut.
 const WRITE_COUNT: u64 = 20;

@@ -1,4 +1,4 @@
-//! A replica's Prometheus metrics; docs/monitoring.md describes them.
+//! A replica's Prometheus metrics; docs/operating/monitoring.md describes them.
 
 use std::sync::atomic::AtomicU64;
 use std::time::UNIX_EPOCH;

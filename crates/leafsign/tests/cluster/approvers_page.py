@@ -133,7 +133,7 @@ def check_policy(page: Page) -> None:
 def main() -> None:
     endpoint, certificate_hash, first_token, second_token = sys.argv[1:]
     chromium_path = shutil.which("chromium")
-    assert chromium_path, "the test needs chromium on the PATH; see docs/testing.md"
+    assert chromium_path, "the test needs chromium on the PATH; see docs/internals/testing.md"
     expect.set_options(timeout=TIMEOUT_MS)
     errors: list[str] = []
     with sync_playwright() as playwright:

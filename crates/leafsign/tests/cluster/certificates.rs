@@ -2,7 +2,7 @@
 
 use crate::signing_fixture::Fixture;
 
-/// The commands of docs/certificates.md, with an intermediate authority.
+/// The commands of docs/using/certificates.md, with an intermediate authority.
 const CREATE_CHAIN: &str = "
     leafsign certificate self-sign --key key --subject 'CN=Root, O=Größe\\, Inc., C=DE' --output root.pem
     leafsign certificate request --key middle --subject CN=Middle --output middle.csr

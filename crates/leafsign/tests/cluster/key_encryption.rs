@@ -1,4 +1,4 @@
-//! Key-encryption keys from a real Vault and from files, and their rotation (docs/key-encryption.md).
+//! Key-encryption keys from a real Vault and from files, and their rotation (docs/operating/key-encryption.md).
 
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,7 +12,7 @@ use leafsign_testkit::cluster::{Node, PortBlock, Process, wait_until};
 use crate::recovery_fixture::RecordedCluster;
 use crate::signing_fixture::create_builder;
 
-const MANUAL: &str = include_str!("../../../../docs/key-encryption.md");
+const MANUAL: &str = include_str!("../../../../docs/operating/key-encryption.md");
 const ROTATE: &str = "leafsign cluster rotate-key-encryption-key";
 const VERIFY: &str = "leafsign cluster verify-backup --backup";
 

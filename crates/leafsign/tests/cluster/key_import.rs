@@ -13,7 +13,7 @@ use leafsign_testkit::cluster::{get_previous_binary, wait_until};
 use crate::generations::fixture::{Site, get_current_binary};
 use crate::signing_fixture::{Fixture, create_builder, verify_outside};
 
-const MANUAL: &str = include_str!("../../../../docs/import.md");
+const MANUAL: &str = include_str!("../../../../docs/using/import.md");
 const HASH_SIGS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/hash-sigs");
 const RESTORED: &str = "leafsign recover --restored --stores-intact --yes";
 

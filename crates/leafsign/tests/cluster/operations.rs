@@ -117,7 +117,7 @@ fn exports_the_metrics_that_alerts_and_dashboard_use() {
     let queries = [
         include_str!("../../../../deploy/prometheus/alerts.yml"),
         include_str!("../../../../deploy/grafana/dashboard.json"),
-        include_str!("../../../../docs/monitoring.md"),
+        include_str!("../../../../docs/operating/monitoring.md"),
     ];
     let is_separator = |character: char| !character.is_ascii_alphanumeric() && character != '_';
     let words = queries.iter().flat_map(|text| text.split(is_separator));

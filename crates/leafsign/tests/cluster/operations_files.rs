@@ -10,7 +10,7 @@ use leafsign_testkit::cluster::{copy_directory, expect_failure, expect_success};
 
 use crate::signing_fixture::create_builder;
 
-const MANUAL: &str = include_str!("../../../../docs/deployment.md");
+const MANUAL: &str = include_str!("../../../../docs/operating/deployment.md");
 
 #[test]
 fn writes_the_manual_s_cluster_with_secrets_only_where_needed() {

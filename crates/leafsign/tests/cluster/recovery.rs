@@ -1,4 +1,4 @@
-//! The runbooks of docs/recovery.md, each after the failure that it is for.
+//! The runbooks of docs/operating/recovery.md, each after the failure that it is for.
 
 use leafsign_protocol::admin::TeamSpec;
 use leafsign_protocol::operator::MAX_CHUNK_LEN;

@@ -15,7 +15,7 @@ pub const ROLLED_BACK: &str = "the ledger was rolled back";
 pub const EMPTY_STORES: &str = "have lost their heads or their record";
 
 const ROUND_LEN: usize = 50;
-const RUNBOOKS: &str = include_str!("../../../../docs/recovery.md");
+const RUNBOOKS: &str = include_str!("../../../../docs/operating/recovery.md");
 
 pub struct RecordedCluster {
     pub fixture: Fixture,
@@ -26,7 +26,7 @@ pub struct RecordedCluster {
     skipped_count: u64,
 }
 
-/// The shell blocks of one section of docs/recovery.md that have not run yet.
+/// The shell blocks of one section of docs/operating/recovery.md that have not run yet.
 pub struct Runbook {
     blocks: VecDeque<&'static str>,
 }

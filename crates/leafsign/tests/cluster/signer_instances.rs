@@ -130,7 +130,7 @@ fn invented_mark_stops_only_its_signer() {
     fixture.sign_on(0, "other-signer").unwrap();
     assert!(!fixture.get_status().reuse_suspected);
 
-    // The remedy of docs/recovery.md.
+    // The remedy of docs/operating/recovery.md.
     signer.kill();
     std::fs::remove_file(signer.data_dir.join("signer.state")).unwrap();
     signer.start();

@@ -15,7 +15,7 @@ use crate::{GlobalOptions, UsageError};
 
 #[derive(clap::Args)]
 pub struct InitArgs {
-    /// The hosts of each region; see docs/deployment.md
+    /// The hosts of each region; see docs/operating/deployment.md
     #[arg(value_name = "SPEC.toml", value_parser = crate::input::create_path_parser())]
     spec: PathBuf,
     /// Gets one directory per node, and the cluster's secrets

@@ -41,7 +41,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     ensure!(
         key_count > 1,
         "the secret has only its first key. Append the new key to it as a second line, such as the \
-         output of `openssl rand -hex 32`; see docs/key-encryption.md"
+         output of `openssl rand -hex 32`; see docs/operating/key-encryption.md"
     );
     let was_rotated = earlier.iter().all(|(_, it)| it.key_count == key_count && it.is_rotated());
     let statuses = wait_for_rotation(&operator, key_count).await?;

@@ -8,7 +8,7 @@ use super::*;
 use crate::upgrade::fixture::Fixture as ReleaseFixture;
 use crate::upgrade::test_releases;
 
-const STORAGE_PAGE: &str = include_str!("../../../../../docs/storage.md");
+const STORAGE_PAGE: &str = include_str!("../../../../../docs/internals/storage.md");
 
 pub fn start_cluster() -> RecordedCluster {
     RecordedCluster::start_with(create_builder().ledger_toml("timing.checkpoint_interval_ms = 200"))

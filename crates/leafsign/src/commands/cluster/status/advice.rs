@@ -47,8 +47,8 @@ fn describe_unindexed_records(statuses: &[&ReplicaStatus]) -> Option<String> {
         format!(
             "a record and its index are damaged in the archive of {}, and no peer has supplied the record. \
              That stops new bindings and catch-ups. Start or reconnect any missing replica, or copy the segment \
-             from a backup (docs/storage.md). If neither helps, stop each named replica, move its data directory \
-             aside, and start it. If no other replica holds a history, first put a backup in place with \
+             from a backup (docs/internals/storage.md). If neither helps, stop each named replica, move its \
+             data directory aside, and start it. If no other replica holds a history, first put a backup in place with \
              `leafsign cluster restore`. If the ledger is then sealed, run `leafsign recover --operator-config \
              operator.toml --restored`; retries of the requests that it loses get new leaves.",
             replicas.join(", ")
@@ -131,7 +131,7 @@ fn describe_later_generation(statuses: &[&ReplicaStatus]) -> Option<String> {
         ready.filter_map(|status| status.generation.0).find(|it| it.highest > it.current)?;
     Some(format!(
         "A node or a store shows generation {}, which may have replaced this ledger; see \"A later generation holds a \
-         replica\" in docs/recovery.md.",
+         replica\" in docs/operating/recovery.md.",
         generation.highest
     ))
 }
@@ -168,7 +168,7 @@ fn describe_revocation(replicas: &[ReplicaRow]) -> Option<&'static str> {
         ),
         error if error.contains("peer certificate: Revoked") => Some(
             "replicas present revoked certificates; copy each node's directory from the latest `leafsign cluster init` \
-             to its machine. See \"Restoring the authority\" in docs/deployment.md.",
+             to its machine. See \"Restoring the authority\" in docs/operating/deployment.md.",
         ),
         _ => None,
     })

@@ -28,7 +28,7 @@ pub fn describe_missing_source(statuses: &[&ReplicaStatus]) -> Option<String> {
     Some(format!(
         "no full copy of the history is ready, so {names} cannot fetch the old records, and requests that need \
          them fail. Start or reconnect any missing replica on its own disk. If every full copy is lost, or was \
-         restored from a snapshot or a backup, see \"If no full copy is left\" in docs/partial-copies.md."
+         restored from a snapshot or a backup, see \"If no full copy is left\" in docs/operating/partial-copies.md."
     ))
 }
 
@@ -80,7 +80,7 @@ fn describe_acceptance(statuses: &[&ReplicaStatus]) -> Option<String> {
     let cause = list_verifications(statuses).find_map(|(_, it)| it.acceptable_failure.as_ref())?;
     Some(format!(
         "the verification of the archive has failed: {cause}. Start any missing replica, or copy \
-         intact segments from a backup (docs/storage.md). If none exists, run `leafsign cluster \
+         intact segments from a backup (docs/internals/storage.md). If none exists, run `leafsign cluster \
          accept-archive --operator-config operator.toml`; the retry of a request whose record is \
          missing then gets a new leaf."
     ))

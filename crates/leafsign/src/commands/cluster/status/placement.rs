@@ -74,7 +74,7 @@ pub fn describe_placement(statuses: &[&ReplicaStatus], replica_count: usize) -> 
         );
     }
     let problem = find_layout(statuses, replica_count)?.describe_head_majority()?;
-    Some(format!("{problem}; see \"Moving to other stores\" in docs/recovery.md."))
+    Some(format!("{problem}; see \"Moving to other stores\" in docs/operating/recovery.md."))
 }
 
 #[cfg(test)]

@@ -35,7 +35,7 @@ impl SignerRow {
             format!(
                 "{}{address} is refused, because the ledger lacks its unauthenticated mark. If the \
                  stores were rolled back, leaves may be reused: see \"A signer has a missing mark\" \
-                 in docs/recovery.md.",
+                 in docs/operating/recovery.md.",
                 self.status.name.escape_debug()
             )
         })

@@ -29,7 +29,7 @@ pub fn list_warnings(
     if !suspect_keys.is_empty() {
         warnings.push(format!(
             "two histories of the ledger may have used one leaf of these keys, so it froze them: {}. \
-             See \"A key is suspect\" in docs/recovery.md.",
+             See \"A key is suspect\" in docs/operating/recovery.md.",
             suspect_keys.join(", ")
         ));
     }
