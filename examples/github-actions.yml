@@ -1,6 +1,6 @@
 # A release workflow for a runner that reaches the signers. The repository
 # holds signing/client.toml (without a token), its ca_file, and the pinned public key.
-# The job logs in with its ID token, so an admin must create a login rule (docs/using/administration.md).
+# The job logs in with its ID token, so an admin must create a login rule (docs/using/ci-login.md).
 name: release
 on:
   push:

@@ -1,5 +1,5 @@
 # A release job. The repository holds signing/client.toml (without a token), its ca_file, and the pinned public key.
-# An admin must create a login rule (docs/using/administration.md).
+# An admin must create a login rule (docs/using/ci-login.md).
 include:
   - project: platform/leafsign
     ref: v0.5.0
