@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod fair_queue;
+mod histogram;
 mod link_backlog;
 mod round_trip;
 mod service_rate;
@@ -14,6 +15,7 @@ mod token_bucket;
 mod window;
 
 pub use fair_queue::FairQueue;
+pub use histogram::{DurationHistogram, StepDurations};
 pub use link_backlog::LinkBacklog;
 pub use round_trip::RoundTripEstimator;
 pub use service_rate::ServiceRate;

@@ -8,9 +8,10 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use leafsign_flow::DurationHistogram;
 use leafsign_process::SystemClock;
 use leafsign_protocol::admin::{AdminReply, AdminRequest};
 use leafsign_protocol::http::Problem;
@@ -51,6 +52,8 @@ pub(crate) struct Engine {
     pub pool: Pool<SignTask>,
     pub polls: PollQueue,
     pub page_thread: PageThread,
+    /// Of the batch in which each signature was computed and verified.
+    pub hashing_durations: Mutex<DurationHistogram>,
     /// A copy of [`Core::is_overloaded`], which needs no lock.
     is_overloaded: AtomicBool,
     /// Tells the timer task that `State::timer_deadline` has become earlier.
@@ -162,6 +165,7 @@ impl Engine {
                 pool: Pool::new(thread_count),
                 polls: PollQueue::new(count_runtime_threads(thread_count)),
                 page_thread,
+                hashing_durations: Mutex::default(),
                 is_overloaded: AtomicBool::new(false),
                 timer_reset: Notify::new(),
                 runtime: tokio::runtime::Handle::current(),
@@ -499,7 +503,11 @@ impl Engine {
         let jobs = tasks.iter().map(|task| {
             (&task.job, task.get_message().expect("the queue gets only messages in memory"))
         });
+        let started_at = Instant::now();
         let results = sign_messages(&jobs.collect::<Vec<_>>());
+        let (duration, mut durations) = (started_at.elapsed(), self.hashing_durations.lock());
+        results.iter().for_each(|_| durations.record_duration(duration));
+        drop(durations);
         receipts.extend(tasks.into_iter().zip(results).map(|(task, result)| task.finish(result)));
         self.handle_input(Input::SignJobsFinished(receipts));
     }

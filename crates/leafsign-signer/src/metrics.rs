@@ -4,12 +4,12 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use leafsign_flow::StageMetrics;
+use leafsign_flow::{StageMetrics, StepDurations};
 use leafsign_protocol::ErrorCode;
 use leafsign_protocol::{RELEASE, WIRE_VERSION};
 use leafsign_transport::{Credentials, LinkCollector};
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -139,13 +139,18 @@ impl Collector for StateCollector {
             ConstCounter::new(value).encode(encoder)?;
         }
         LinkCollector::new(&self.engine.links.list_links()).encode_metrics(&mut encoder)?;
-        StageCollector(core.stages).encode(encoder)
+        let mut steps = core.steps;
+        steps.push(("hashing", self.engine.hashing_durations.lock().clone()));
+        StageCollector { stages: core.stages, steps }.encode(encoder)
     }
 }
 
 /// The stages of a signer's or a replica's request path.
 #[derive(Debug)]
-pub struct StageCollector(pub Vec<StageMetrics>);
+pub struct StageCollector {
+    pub stages: Vec<StageMetrics>,
+    pub steps: Vec<StepDurations>,
+}
 
 impl Collector for StageCollector {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
@@ -159,10 +164,20 @@ impl Collector for StageCollector {
         ];
         for (name, help, get_value) in gauges {
             let mut encoder = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
-            for stage in &self.0 {
+            for stage in &self.stages {
                 let labels = [("stage", stage.name)];
                 ConstGauge::new(get_value(stage)).encode(encoder.encode_family(&labels)?)?;
             }
+        }
+        let (name, help) = ("step_duration_seconds", "Time of one step of a request");
+        let mut encoder = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
+        for (step, durations) in &self.steps {
+            encoder.encode_family(&[("step", *step)])?.encode_histogram::<NoLabelSet>(
+                durations.get_sum().as_secs_f64(),
+                durations.get_count(),
+                &durations.list_buckets(),
+                None,
+            )?;
         }
         Ok(())
     }

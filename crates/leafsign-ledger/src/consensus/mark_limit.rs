@@ -25,7 +25,7 @@ impl MarkLimit {
 
 impl Raft {
     /// Returns how many entries the head's mark may cover once they are durable.
-    pub(super) fn get_markable_count(&self) -> u64 {
+    pub fn get_markable_count(&self) -> u64 {
         if self.is_leader() || is_mutant!(MarksAnyFork) {
             return self.log.get_next_index();
         }
@@ -43,9 +43,14 @@ impl Raft {
         counts.chain(synced_counts.filter(is_synced_by_majority)).fold(self.commit_count, u64::max)
     }
 
+    /// Returns how many entries of this log the head has acknowledged.
+    pub fn get_marked_count(&self) -> u64 {
+        self.acknowledgements.find_acknowledged_count(self.id).unwrap_or(0)
+    }
+
     /// Returns how many entries of this leader are in its head, or are committed.
     pub(super) fn get_leader_marked_count(&self) -> u64 {
-        self.acknowledgements.find_acknowledged_count(self.id).unwrap_or(0).max(self.commit_count)
+        self.get_marked_count().max(self.commit_count)
     }
 
     /// Tells the other followers of an fsync that cannot be marked yet. They can then commit although

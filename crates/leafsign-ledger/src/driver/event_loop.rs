@@ -86,6 +86,7 @@ impl EventLoop {
             Action::Store(request) => self.stores.send_request(request),
             Action::Metrics(mut metrics) => {
                 metrics.stages = self.replica.list_stage_metrics();
+                metrics.steps = self.replica.list_step_durations();
                 for sender in self.metrics_requests.lock().drain(..) {
                     _ = sender.send((*metrics).clone());
                 }

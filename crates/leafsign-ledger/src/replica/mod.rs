@@ -15,6 +15,7 @@ mod completions;
 mod confirmations;
 mod copies;
 mod eligibility;
+mod entry_times;
 mod evidence;
 #[cfg(test)]
 mod fuzz_tests;
@@ -74,6 +75,7 @@ use leafsign_protocol::{Address, Ballot, Priority, ReplicaId, Slot, encode};
 use self::backlog::Backlog;
 use self::confirmations::Confirmations;
 use self::eligibility::QuorumEligibility;
+use self::entry_times::EntryTimes;
 use self::history_copy::HistoryCopy;
 pub use self::io::{Action, Input, Now};
 use self::job_queues::JobQueues;
@@ -130,6 +132,7 @@ pub struct Replica {
     /// The lookups and the snapshots that the applier has not finished.
     pending_lookup_count: usize,
     stalls: StallMonitor,
+    entry_times: EntryTimes,
     /// When this process last learned of a commit, or that nothing waits for one.
     committed_at: Option<Duration>,
     gate: CampaignGate,
@@ -218,6 +221,7 @@ impl Replica {
             next_entry_drop_at: now.monotonic,
             pending_lookup_count: 0,
             stalls: StallMonitor::new(now.monotonic, config.timing.get_commit_timeout()),
+            entry_times: EntryTimes::default(),
             scrub: Scrub::new(now.monotonic, now.entropy, summary.archive_len),
             history_copy: HistoryCopy::new(
                 now.monotonic,
@@ -313,6 +317,7 @@ impl Replica {
             self.committed_at = Some(now.monotonic);
         }
         self.update_uptime();
+        self.record_entry_times();
     }
 
     pub fn list_stage_metrics(&self) -> Vec<leafsign_flow::StageMetrics> {

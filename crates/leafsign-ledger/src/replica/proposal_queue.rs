@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use leafsign_flow::DurationHistogram;
 use leafsign_protocol::Slot;
 use leafsign_protocol::signer::SignerCommand;
 
@@ -18,6 +19,7 @@ pub struct ProposalQueue {
     /// With each one's deadline and estimated bytes.
     queue: VecDeque<(Slot, Proposal, Duration, usize)>,
     byte_count: usize,
+    pub wait_durations: DurationHistogram,
 }
 
 impl ProposalQueue {
@@ -53,8 +55,10 @@ impl ProposalQueue {
     }
 
     /// Returns the oldest proposal, and its estimated bytes.
-    pub fn pop(&mut self) -> Option<(Origin, Proposal, usize)> {
-        let (slot, proposal, _, byte_count) = self.queue.pop_front()?;
+    pub fn pop(&mut self, now: Duration) -> Option<(Origin, Proposal, usize)> {
+        let (slot, proposal, deadline, byte_count) = self.queue.pop_front()?;
+        let timeout = Duration::from_millis(proposal.timeout_ms.into());
+        self.wait_durations.record_duration((now + timeout).saturating_sub(deadline));
         self.byte_count -= byte_count;
         Some((Origin { slot, counter: proposal.counter }, proposal, byte_count))
     }

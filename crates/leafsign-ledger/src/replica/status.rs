@@ -22,6 +22,31 @@ use crate::work::{Metrics, Read, StatusRecipient};
 const MAX_LOST_RANGE_COUNT: usize = 4096;
 
 impl Replica {
+    pub fn list_step_durations(&self) -> Vec<leafsign_flow::StepDurations> {
+        let mut steps = Vec::from_iter(self.entry_times.list_durations());
+        steps.push(("head_write", self.stores.get_head_write_durations()));
+        if let super::Phase::Leading(leader) = &self.phase {
+            steps.push(("proposal_wait", self.proposal_queue.wait_durations.clone()));
+            steps.push(("lookup", leader.get_lookup_durations()));
+        }
+        steps
+    }
+
+    pub(super) fn record_entry_times(&mut self) {
+        let (raft, refusal_hash) = (&self.raft, self.summary.header.refusal_hash);
+        let checked_index = self.replies.find_checked_index(raft.get_log(), refusal_hash);
+        let step_counts = [
+            raft.get_durable_count(),
+            raft.get_markable_count().min(raft.get_durable_count()),
+            raft.get_marked_count(),
+            raft.get_commit_count(),
+            self.summary.get_applied_count(),
+            checked_index.map_or(0, |index| index + 1),
+        ];
+        let log_count = raft.get_log().get_next_index();
+        self.entry_times.record_counts(self.now.monotonic, log_count, step_counts);
+    }
+
     /// Returns the status without the figures that need the whole applied state.
     pub fn get_status(&self) -> ReplicaStatus {
         let (now, header, own) = (self.now.monotonic, &self.summary.header, self.get_peer_status());
@@ -131,9 +156,15 @@ impl Replica {
                 self.answer_caller(caller, Ok(OperatorReply::Status(status)), actions)
             }
             StatusRecipient::Metrics => {
-                let (keys, omitted_key_count, filter_bytes, stages) = Default::default();
-                let metrics =
-                    Metrics { status: *status, keys, omitted_key_count, filter_bytes, stages };
+                let (keys, omitted_key_count, filter_bytes, stages, steps) = Default::default();
+                let metrics = Metrics {
+                    status: *status,
+                    keys,
+                    omitted_key_count,
+                    filter_bytes,
+                    stages,
+                    steps,
+                };
                 actions.push(Action::Metrics(Box::new(metrics)));
             }
         }

@@ -90,6 +90,10 @@ impl Stores {
         self.find_head_object().and_then(Object::get_latency).unwrap_or_default()
     }
 
+    pub fn get_head_write_durations(&self) -> leafsign_flow::DurationHistogram {
+        self.find_head_object().map(Object::get_write_durations).unwrap_or_default()
+    }
+
     /// See [`Object::get_max_latency`].
     pub fn get_max_head_latency(&self) -> Duration {
         self.find_head_object().and_then(Object::get_max_latency).unwrap_or_default()

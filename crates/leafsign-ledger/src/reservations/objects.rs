@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use aws_lc_rs::hmac;
 use bytes::Bytes;
-use leafsign_flow::RoundTripEstimator;
+use leafsign_flow::{DurationHistogram, RoundTripEstimator};
 use leafsign_protocol::Slot;
 use leafsign_store::ObjectName;
 
@@ -104,6 +104,7 @@ pub struct Object {
     durations: [Duration; 2],
     write_latency: RoundTripEstimator,
     read_latency: RoundTripEstimator,
+    write_durations: DurationHistogram,
     /// The shortest of the sampled reads, and their count.
     fastest_read: Option<(Duration, u32)>,
 }
@@ -329,7 +330,9 @@ impl Objects {
             let latency =
                 if is_write { &mut object.write_latency } else { &mut object.read_latency };
             latency.record_sample(duration);
-            if !is_write {
+            if is_write {
+                object.write_durations.record_duration(duration);
+            } else {
                 let (fastest, count) = object.fastest_read.unwrap_or((duration, 0));
                 object.fastest_read = Some((fastest.min(duration), count.saturating_add(1)));
             }
@@ -436,6 +439,10 @@ impl Object {
     /// Returns the smoothed time of a write, or of a read if there was no write.
     pub fn get_latency(&self) -> Option<Duration> {
         self.write_latency.get_smoothed().or(self.read_latency.get_smoothed())
+    }
+
+    pub fn get_write_durations(&self) -> DurationHistogram {
+        self.write_durations.clone()
     }
 
     /// Returns the time of the fastest read, which load does not raise, once there were several.

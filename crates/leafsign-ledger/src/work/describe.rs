@@ -150,6 +150,7 @@ impl Applier {
                         filter_bytes,
                         status: *status,
                         stages: Vec::new(),
+                        steps: Vec::new(),
                     }))
                 }
             })

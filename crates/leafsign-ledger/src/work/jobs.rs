@@ -77,6 +77,7 @@ pub struct Metrics {
     pub filter_bytes: Option<u64>,
     /// The driver adds these.
     pub stages: Vec<leafsign_flow::StageMetrics>,
+    pub steps: Vec<leafsign_flow::StepDurations>,
 }
 
 /// The output of [`Job::exchange_fetches`].

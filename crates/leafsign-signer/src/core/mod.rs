@@ -26,7 +26,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use compact_str::CompactString;
-use leafsign_flow::StageMetrics;
+use leafsign_flow::{DurationHistogram, StageMetrics, StepDurations};
 use leafsign_protocol::admin::{AdminReply, AdminRequest, TokenRole};
 use leafsign_protocol::http::Problem;
 use leafsign_protocol::operation::{CallIdentity, derive_id};
@@ -76,6 +76,20 @@ pub struct Core {
     signing: SigningQueue,
     trees: Trees,
     tree_jobs: TreeJobs,
+    step_durations: RequestSteps,
+}
+
+/// The consecutive steps of a sign request.
+#[derive(Clone, Default)]
+struct RequestSteps {
+    /// From its arrival to its batch.
+    submission_wait: DurationHistogram,
+    /// From there to its binding.
+    ledger: DurationHistogram,
+    /// From there to its job, which needs a subtree and room in the window.
+    signing_wait: DurationHistogram,
+    /// From there to the job's receipt.
+    signing: DurationHistogram,
 }
 
 /// The fixed settings of a [`Core`].
@@ -229,6 +243,7 @@ pub struct CoreMetrics {
     pub prefetched_subtree_count: u64,
     pub built_leaf_count: u64,
     pub stages: Vec<StageMetrics>,
+    pub steps: Vec<StepDurations>,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -279,6 +294,7 @@ impl Core {
             signing: SigningQueue::new(config.thread_count),
             trees: Trees::new(&config),
             tree_jobs: TreeJobs::new(config.thread_count),
+            step_durations: RequestSteps::default(),
             config,
         }
     }
@@ -406,6 +422,8 @@ impl Core {
 
     pub fn get_metrics(&self) -> CoreMetrics {
         let replicas = &self.replicas;
+        let RequestSteps { submission_wait, ledger, signing_wait, signing } =
+            self.step_durations.clone();
         CoreMetrics {
             is_ready: self.check_ready().is_ok(),
             is_ledger_sealed: replicas.get_seal_reason().is_some(),
@@ -421,6 +439,12 @@ impl Core {
             built_leaf_count: self.tree_jobs.built_leaf_count,
             stages: [self.list_submission_metrics().as_slice(), &self.signing.list_metrics()]
                 .concat(),
+            steps: vec![
+                ("submission_wait", submission_wait),
+                ("ledger", ledger),
+                ("signing_wait", signing_wait),
+                ("signing", signing),
+            ],
         }
     }
 

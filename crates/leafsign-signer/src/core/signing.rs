@@ -157,6 +157,7 @@ impl Core {
         if !binding.get_leaf().is_replayed {
             self.trees.count_request(binding.get_leaf().tree_id.key_id);
         }
+        self.step_durations.ledger.record_duration(pending.finish_step(now));
         pending.may_be_bound = true;
         pending.expires_at = pending.expires_at.max(now + LEDGER_TIMEOUT);
         let is_light = self.is_light(pending.call.client);
@@ -195,10 +196,11 @@ impl Core {
             if tree.locate_leaf(leaf.leaf_index + 1) != subtree_id {
                 self.trees.drop_checkpoints(subtree_id);
             }
-            let BoundRequest { pending: PendingRequest { call, .. }, binding, .. } = bound;
+            let BoundRequest { mut pending, binding, .. } = bound;
+            self.step_durations.signing_wait.record_duration(pending.finish_step(now));
             let permit = Some(signing.stage.window.acquire(now, 1));
             return context.actions.push(Action::Sign(SignJob {
-                call,
+                call: pending.call,
                 binding,
                 tree,
                 subtree,
@@ -236,8 +238,10 @@ impl Core {
         self.tree_jobs.record_signatures(signed_count);
         for SignReceipt { call, subtree_id, leaf_index, permit, error, .. } in receipts {
             if let Some(permit) = permit {
+                let delay = context.time.monotonic.saturating_sub(permit.get_sent_at());
+                self.step_durations.signing.record_duration(delay);
                 // On a slow host, signatures are late long before the smallest window is full.
-                if context.time.monotonic > permit.get_sent_at() + TARGET_DELAY {
+                if delay > TARGET_DELAY {
                     self.tree_jobs.record_backlog();
                 }
                 self.signing.stage.window.complete(context.time.monotonic, permit);

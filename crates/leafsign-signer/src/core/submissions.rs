@@ -80,6 +80,7 @@ pub(super) struct PendingRequest {
     pub expires_at: Duration,
     /// Whether a copy with an unknown outcome was submitted, so that no refusal is definite.
     pub may_be_bound: bool,
+    pub step_started_at: Duration,
 }
 
 impl Submissions {
@@ -250,7 +251,8 @@ impl Core {
         while byte_count < max_byte_count && batch.len() < MAX_BATCH_COUNT {
             let has_capacity = unqueued_count - queue.len() < capacity;
             let is_eligible = |client| has_capacity || admission.is_within_share(client, capacity);
-            let Some(pending) = queue.pop_item(now, is_eligible) else { break };
+            let Some(mut pending) = queue.pop_item(now, is_eligible) else { break };
+            self.step_durations.submission_wait.record_duration(pending.finish_step(now));
             byte_count += pending.count_bytes();
             batch.push(pending);
         }
@@ -340,6 +342,11 @@ impl Core {
 }
 
 impl PendingRequest {
+    /// Returns the time since its arrival or the previous call.
+    pub fn finish_step(&mut self, now: Duration) -> Duration {
+        now.saturating_sub(std::mem::replace(&mut self.step_started_at, now))
+    }
+
     /// Returns about the bytes that the request takes on a link.
     fn count_bytes(&self) -> usize {
         let SignRequest { token_hash, key_name, request_id, message_digest, annotations, .. } =

@@ -148,7 +148,8 @@ pub fn render_metrics(metrics: &Metrics, host: &SystemHost, credentials: &Creden
     registry.register("key_reuse_suspected", "1 if two histories may have used a leaf", suspects);
     let build = [("release", RELEASE.to_owned()), ("wire_version", WIRE_VERSION.to_string())];
     registry.register("build", "The node's release", Info::new(build));
-    registry.register_collector(Box::new(leafsign_signer::StageCollector(metrics.stages.clone())));
+    let (stages, steps) = (metrics.stages.clone(), metrics.steps.clone());
+    registry.register_collector(Box::new(leafsign_signer::StageCollector { stages, steps }));
     registry.register_collector(Box::new(LinkCollector::new(&links)));
     register_stores(&mut registry, &status.stores);
     let unretired_stores = Family::<[(&str, String); 2], Gauge>::default();

@@ -133,6 +133,28 @@ fn exports_the_metrics_that_alerts_and_dashboard_use() {
         assert!(is_exported, "no node exports {name}");
     }
 
+    let nodes = Vec::from_iter(cluster.list_nodes());
+    for step in [
+        "submission_wait",
+        "ledger",
+        "signing_wait",
+        "signing",
+        "hashing",
+        "proposal_wait",
+        "lookup",
+        "append_to_sync",
+        "append_to_markable",
+        "append_to_mark",
+        "append_to_commit",
+        "append_to_apply",
+        "append_to_peer_check",
+        "head_write",
+    ] {
+        let name = format!("leafsign_step_duration_seconds_count{{step=\"{step}\"}}");
+        let has_samples = nodes.iter().any(|node| read_metric(node, &name) > Some(0.0));
+        assert!(has_samples, "no node has a sample of step {step}");
+    }
+
     let release = env!("CARGO_PKG_VERSION");
     let status = recorded.run_shell("leafsign cluster status");
     assert_eq!(status.matches(&format!("release {release}")).count(), 5, "{status}");

@@ -49,6 +49,7 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
+use leafsign_flow::DurationHistogram;
 use leafsign_protocol::operator::RevokedCertificates;
 use leafsign_protocol::{Ballot, is_mutant};
 
@@ -113,6 +114,7 @@ pub struct Leader {
     idle_since: Duration,
     rounds: VecDeque<Round>,
     round_count: u64,
+    lookup_durations: DurationHistogram,
     /// Of this leader's entries in `unapplied`.
     unapplied_bytes: usize,
     unapplied: VecDeque<UnappliedEntry>,
@@ -149,6 +151,7 @@ pub struct Leader {
 #[derive(Clone, Debug)]
 struct Round {
     name: u64,
+    started_at: Duration,
     request_bytes: usize,
     /// [`Request::get_signer_index`] of each batch.
     signer_indexes: Vec<Option<u64>>,
@@ -184,6 +187,7 @@ impl Leader {
             idle_since: Duration::ZERO,
             rounds: VecDeque::new(),
             round_count: 0,
+            lookup_durations: DurationHistogram::default(),
             unapplied_bytes: 0,
             bound_ids: unapplied.iter().flat_map(|entry| &entry.bound_ids).copied().collect(),
             unapplied,
@@ -221,6 +225,10 @@ impl Leader {
 
     pub fn get_state(&self) -> &LedgerState {
         self.entry.get_state()
+    }
+
+    pub fn get_lookup_durations(&self) -> DurationHistogram {
+        self.lookup_durations.clone()
     }
 
     /// Lets a test corrupt the speculative state, as a memory fault would.
@@ -292,6 +300,8 @@ impl Leader {
         let Some(round) = self.rounds.pop_front_if(|first| first.name == round) else {
             return;
         };
+        let now = self.entry.get_now().monotonic;
+        self.lookup_durations.record_duration(now.saturating_sub(round.started_at));
         self.entry.open_batch();
         let mut lookups = lookups;
         for (batch, signer_index) in batches.into_iter().zip(round.signer_indexes) {
@@ -316,7 +326,8 @@ impl Leader {
         while byte_count < MAX_ENTRY_BYTES
             && !self.entry.is_full()
             && (self.rounds.is_empty() || context.proposal_queue.is_next_signing())
-            && let Some((origin, proposal, proposal_bytes)) = context.proposal_queue.pop()
+            && let Some((origin, proposal, proposal_bytes)) =
+                context.proposal_queue.pop(self.round_started_at)
         {
             // No input crosses a restore, or comes from a history that this one lacks (H6).
             let is_foreign = proposal.mark.is_some_and(|mark| {
@@ -356,7 +367,12 @@ impl Leader {
         // A later leader of this replica ignores the result.
         self.round_count += 1;
         let round = self.id_hasher.hash_one((self.ballot, self.round_count));
-        self.rounds.push_back(Round { name: round, request_bytes: byte_count, signer_indexes });
+        self.rounds.push_back(Round {
+            name: round,
+            started_at: self.round_started_at,
+            request_bytes: byte_count,
+            signer_indexes,
+        });
         context.actions.push(Action::Run(Task::Apply(ApplyTask::LookUp { round, batches })));
     }
 

@@ -55,7 +55,14 @@ impl Core {
         let (deadline, expires_at) = (start + REQUEST_TIMEOUT, start + LEDGER_TIMEOUT);
         let admit = |(call_id, request)| {
             let call = self.admit_call(client, token_hash, call_id, context)?;
-            Some(PendingRequest { call, request, deadline, expires_at, may_be_bound: false })
+            Some(PendingRequest {
+                call,
+                request,
+                deadline,
+                expires_at,
+                may_be_bound: false,
+                step_started_at: context.time.monotonic,
+            })
         };
         let requests = calls.into_iter().filter_map(admit).collect();
         self.submissions.queue_call(requests);
