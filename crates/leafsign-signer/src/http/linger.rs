@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 use super::account::{Account, STREAM_OVERHEAD_BYTES};
 
 /// How long the unread body of a refused request is discarded.
-const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A request's body in either version of HTTP.
 pub(super) trait RequestBody:

@@ -1,41 +1,36 @@
 //! The state of a [`SheddingStream`](super::SheddingStream), without I/O.
 
-use std::collections::VecDeque;
 use std::sync::LazyLock;
-use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use tokio::io::ReadBuf;
 use tokio::time::Instant;
 
 use super::super::headers::classify_path;
-use super::super::problem::{PROBLEM_JSON, REFUSAL_BODY, REFUSAL_DELAY};
+use super::super::problem::{PROBLEM_JSON, REFUSAL_BODY};
 use super::Mode;
 use super::frames::{
     ACK, DATA, END_HEADERS, END_STREAM, FrameHeader, FrameTracker, HEADER_LEN, HEADERS, MAX_VALUE,
     RST_STREAM, SETTINGS, WINDOW_UPDATE, append_frame,
 };
 use super::head::Head;
+use super::pending::{PendingRefusals, Refusal, StreamState};
 use super::recent::RecentRefusals;
 
 const PREFACE_LEN: usize = 24;
 /// The window of a connection and of a stream before any frame changes it.
 const DEFAULT_WINDOW_BYTES: u32 = 65_535;
+const TABLE_SIZE_SETTING: [u8; 2] = [0, 1];
 const INITIAL_WINDOW_SETTING: [u8; 2] = [0, 4];
 /// The most that `h2` holds of the client's connection window. It gets more below half of its limit.
 const MAX_GRANTED_BYTES: u32 = 1 << 20;
 /// `h2` also holds at most this fraction of the window. A client renews the window once half of it is
 /// used, so the bytes that `h2` leaves unused cannot block the refusals.
 const GRANTED_FRACTION: u32 = 4;
-/// How long a due refusal waits for the client's window, before its stream is reset instead.
-const WINDOW_TIMEOUT: Duration = REFUSAL_DELAY.checked_div(2).unwrap();
 /// A longer frame passes uninspected.
 const MAX_INSPECTED_BYTES: usize = 4 << 10;
 /// A longer upload is left to `h2`. Some clients fail if a response arrives during their upload.
 const MAX_BODY_BYTES: u32 = 16 << 10;
-/// A client at its limit of streams would wait, so refusals beyond this many are sent at once.
-/// At twice as many, the client does not read, and `h2` applies its limits.
-const MAX_DELAYED_COUNT: usize = 2048;
 /// The admission of a request counts only those that `h2` has delivered. So while some are shed,
 /// reading stops after this many others.
 const MAX_UNDELIVERED_COUNT: usize = 4;
@@ -64,8 +59,7 @@ pub struct Filter {
     /// The highest IDs that the client has opened, and that `h2` has seen.
     last_stream_id: u32,
     last_passed_id: u32,
-    /// In order of their IDs and of their times.
-    refusals: VecDeque<Refusal>,
+    refusals: PendingRefusals,
     recent_refusals: RecentRefusals,
     /// Discarded body bytes, which the client must get back for its send window.
     discarded_body_len: u32,
@@ -77,21 +71,10 @@ pub struct Filter {
     stream_window_bytes: u32,
     /// Of the frames that `h2` writes.
     tracker: FrameTracker,
-    /// After it acknowledges settings, the next header block may have to announce a table size.
+    /// Whether the client may have set the size of its header table.
+    has_table_setting: bool,
+    /// After it acknowledges such settings, the next header block may have to announce that size.
     must_h2_send_headers: bool,
-}
-
-struct Refusal {
-    stream_id: u32,
-    due_at: Instant,
-    state: StreamState,
-}
-
-#[derive(Eq, PartialEq)]
-enum StreamState {
-    Receiving,
-    Received,
-    Reset,
 }
 
 impl Filter {
@@ -107,7 +90,7 @@ impl Filter {
             undelivered_count: 0,
             last_stream_id: 0,
             last_passed_id: 0,
-            refusals: VecDeque::new(),
+            refusals: PendingRefusals::default(),
             recent_refusals: RecentRefusals::default(),
             discarded_body_len: 0,
             granted_bytes: DEFAULT_WINDOW_BYTES,
@@ -115,6 +98,7 @@ impl Filter {
             peak_window_bytes: DEFAULT_WINDOW_BYTES,
             stream_window_bytes: DEFAULT_WINDOW_BYTES,
             tracker: FrameTracker::default(),
+            has_table_setting: false,
             must_h2_send_headers: true,
         }
     }
@@ -162,7 +146,7 @@ impl Filter {
 
     /// Returns the time of the first delayed refusal, and that of the last.
     pub fn get_due_times(&self) -> Option<(Instant, Instant)> {
-        Some((self.refusals.front()?.due_at, self.refusals.back()?.due_at))
+        self.refusals.get_due_times()
     }
 
     /// Takes note of bytes that `h2` has written.
@@ -172,7 +156,9 @@ impl Filter {
                 self.granted_bytes = self.granted_bytes.saturating_sub(header.payload_len as u32)
             }
             HEADERS => self.must_h2_send_headers = false,
-            SETTINGS if header.flags & ACK != 0 => self.must_h2_send_headers = true,
+            SETTINGS if header.flags & ACK != 0 => {
+                self.must_h2_send_headers |= self.has_table_setting
+            }
             _ => {}
         });
     }
@@ -189,24 +175,20 @@ impl Filter {
         if self.refusals.is_empty() {
             return 0;
         }
-        let (now, earlier_count) = (Instant::now(), self.refusals.len());
-        while output.len() < max_len {
-            let is_excess = self.refusals.len() > MAX_DELAYED_COUNT;
-            let has_window = self.spare_bytes >= REFUSAL_BODY.len() as u32;
-            let is_due = |refusal: &mut Refusal| match has_window {
-                true => is_excess || refusal.due_at <= now,
-                false => refusal.due_at + WINDOW_TIMEOUT <= now,
-            };
-            let Some(refusal) = self.refusals.pop_front_if(is_due) else { break };
+        let (now, mut refusal_count) = (Instant::now(), 0);
+        while output.len() < max_len
+            && let Some(refusal) = self.refusals.pop_due_refusal(now, self.can_respond_now())
+        {
             self.append_refusal(output, refusal);
+            refusal_count += 1;
         }
-        earlier_count - self.refusals.len()
+        refusal_count
     }
 
     fn append_refusal(&mut self, output: &mut Vec<u8>, Refusal { stream_id, state, .. }: Refusal) {
         if state == StreamState::Reset {
             return;
-        } else if !self.can_respond() || self.spare_bytes < REFUSAL_BODY.len() as u32 {
+        } else if !self.can_respond_now() {
             return append_frame(output, RST_STREAM, 0, stream_id, &REFUSED_STREAM.to_be_bytes());
         }
         self.spare_bytes -= REFUSAL_BODY.len() as u32;
@@ -219,6 +201,10 @@ impl Filter {
 
     fn can_respond(&self) -> bool {
         !self.must_h2_send_headers && self.stream_window_bytes >= REFUSAL_BODY.len() as u32
+    }
+
+    fn can_respond_now(&self) -> bool {
+        self.can_respond() && self.spare_bytes >= REFUSAL_BODY.len() as u32
     }
 
     /// Decides whether the next frame passes. Returns false if `input` has too little of it.
@@ -273,10 +259,14 @@ impl Filter {
     }
 
     fn handle_settings(&mut self, payload: Option<&[u8]>) {
-        let Some(payload) = payload else { return self.stream_window_bytes = 0 };
+        let Some(payload) = payload else {
+            return (self.stream_window_bytes, self.has_table_setting) = (0, true);
+        };
         for [id_0, id_1, value @ ..] in payload.as_chunks::<6>().0 {
-            if [*id_0, *id_1] == INITIAL_WINDOW_SETTING {
-                self.stream_window_bytes = u32::from_be_bytes(*value);
+            match [*id_0, *id_1] {
+                TABLE_SIZE_SETTING => self.has_table_setting = true,
+                INITIAL_WINDOW_SETTING => self.stream_window_bytes = u32::from_be_bytes(*value),
+                _ => {}
             }
         }
     }
@@ -306,11 +296,10 @@ impl Filter {
             && stream_id % 2 == 1
             && self.can_respond()
             && self.granted_bytes <= self.get_grant_limit()
-            && self.refusals.len() < 2 * MAX_DELAYED_COUNT
+            && !self.refusals.is_full()
             && Head::parse(block).is_some_and(|head| self.is_refused(now, &head, is_admitted));
         if is_shed {
-            let due_at = now + REFUSAL_DELAY;
-            self.refusals.push_back(Refusal { stream_id, due_at, state: StreamState::Receiving });
+            self.refusals.push_stream(now, stream_id);
         }
         is_shed
     }
@@ -342,25 +331,14 @@ impl Filter {
         &mut self,
         FrameHeader { kind, flags, stream_id, payload_len }: FrameHeader,
     ) -> bool {
-        let search = match self.refusals.back() {
-            // A body mostly follows its head.
-            Some(last) if last.stream_id == stream_id => Ok(self.refusals.len() - 1),
-            _ => self.refusals.binary_search_by_key(&stream_id, |refusal| refusal.stream_id),
+        let state = match kind {
+            RST_STREAM => StreamState::Reset,
+            DATA if flags & END_STREAM != 0 => StreamState::Received,
+            _ => StreamState::Receiving,
         };
-        match search {
-            Ok(index) => {
-                let state = &mut self.refusals[index].state;
-                if kind == RST_STREAM {
-                    *state = StreamState::Reset;
-                } else if kind == DATA
-                    && flags & END_STREAM != 0
-                    && *state == StreamState::Receiving
-                {
-                    *state = StreamState::Received;
-                }
-            }
-            Err(_) if self.last_passed_id < stream_id && stream_id <= self.last_stream_id => {}
-            Err(_) => return false,
+        let is_unseen = self.last_passed_id < stream_id && stream_id <= self.last_stream_id;
+        if !self.refusals.update_stream(stream_id, state) && !is_unseen {
+            return false;
         }
         if kind == DATA {
             self.discarded_body_len = (self.discarded_body_len + payload_len as u32).min(MAX_VALUE);

@@ -16,6 +16,7 @@ mod backlog;
 mod filter;
 mod frames;
 mod head;
+mod pending;
 mod recent;
 #[cfg(test)]
 mod tests;

@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use axum::http::{Request, Response};
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use h2::client::{Builder, ResponseFuture, SendRequest};
 use tokio::io::{DuplexStream, duplex};
 use tokio::time::sleep;
 
+use super::super::linger::LINGER_TIMEOUT;
 use super::super::problem::{PROBLEM_JSON, REFUSAL_BODY, REFUSAL_DELAY};
 use super::*;
 
@@ -220,4 +222,39 @@ async fn connection_survives_resets_and_late_bodies_of_shed_requests() {
     assert_eq!(read_status(response).await, 503, "its body never arrives");
     assert_eq!(call(&client, SIGN_PATH, ADMITTED, 32).await, 200);
     assert_eq!((counts.delivered_count.load(SeqCst), counts.refusal_count.load(SeqCst)), (1, 2));
+}
+
+/// Node 20 never emits `close` for a stream that is reset while its body waits for the window.
+#[tokio::test(start_paused = true)]
+async fn refusal_waits_for_a_late_body_and_delays_no_other_refusal() {
+    let (client, counts) = connect(1 << 20, &create_builder(WIDE_WINDOW_BYTES)).await;
+    let (mut response, mut body) = start_call(&client, SIGN_PATH, REFUSED, 32);
+    let started_at = Instant::now();
+    assert_eq!(call(&client, SIGN_PATH, REFUSED, 32).await, 503);
+    assert!(started_at.elapsed() <= 2 * REFUSAL_DELAY);
+    assert_eq!(call(&client, SIGN_PATH, ADMITTED, 32).await, 200);
+
+    sleep(LINGER_TIMEOUT / 2).await;
+    assert!((&mut response).now_or_never().is_none(), "the response precedes the request's body");
+    body.send_data(vec![1; 32].into(), true).unwrap();
+    let ended_at = Instant::now();
+    assert_eq!(read_status(response).await, 503);
+    assert_eq!(ended_at.elapsed(), Duration::ZERO);
+    assert_eq!((counts.delivered_count.load(SeqCst), counts.refusal_count.load(SeqCst)), (1, 2));
+}
+
+/// The bodies of the refusals are twice the window, and the client reads none for a while.
+#[tokio::test(start_paused = true)]
+async fn client_that_reads_late_gets_every_refusal_as_a_response() {
+    let (client, counts) = connect(1 << 20, &create_builder(DEFAULT_WINDOW_BYTES)).await;
+    use_initial_window(&client, &counts).await;
+    let call_count = 2 * DEFAULT_WINDOW_BYTES as usize / REFUSAL_BODY.len();
+    let responses = Vec::from_iter((0..call_count).map(|_| {
+        let (response, mut body) = start_call(&client, SIGN_PATH, REFUSED, 1);
+        body.send_data(vec![1].into(), true).unwrap();
+        response
+    }));
+    sleep(LINGER_TIMEOUT / 2).await;
+    assert_eq!(join_all(responses.into_iter().map(read_status)).await, vec![503; call_count]);
+    assert_eq!(counts.refusal_count.load(SeqCst), call_count);
 }
