@@ -102,7 +102,7 @@ async fn measure_replacement(cluster: &Cluster, args: &Args) -> Result<()> {
     node.wipe_data();
     let start_time = Instant::now();
     node.start();
-    wait_for_voters(cluster)?;
+    cluster.wait_for_voters();
     println!("start of an empty replica until it votes: {:.1?}", start_time.elapsed());
     measure_row(&mut fleet, args, "until it votes, and after").await?;
     measure_row(&mut fleet, args, "it is partial").await?;
@@ -112,26 +112,12 @@ async fn measure_replacement(cluster: &Cluster, args: &Args) -> Result<()> {
         measure_row(&mut fleet, args, &format!("{} is killed", node.name)).await?;
         measure_row(&mut fleet, args, &format!("{} stays down", node.name)).await?;
         node.start();
-        wait_for_voters(cluster)?;
+        cluster.wait_for_voters();
         measure_row(&mut fleet, args, &format!("{} is back", node.name)).await?;
     }
     let (binding_count, spent) = fleet.stop().await?;
     ensure!(binding_count == spent, "{binding_count} bindings, but `spent` grew by {spent}");
     Ok(())
-}
-
-/// Waits until a replica counts all three as voters, and all are voters by their own status.
-fn wait_for_voters(cluster: &Cluster) -> Result<()> {
-    let deadline = Instant::now() + TIMEOUT;
-    loop {
-        let statuses = Vec::from_iter(cluster.get_statuses().into_iter().flatten());
-        let voter_count = statuses.iter().filter(|it| it.is_voter && it.applied.is_some()).count();
-        if voter_count == 3 && statuses.iter().any(|it| it.voting_replicas.len() == 3) {
-            return Ok(());
-        }
-        ensure!(Instant::now() < deadline, "a replica does not vote after {TIMEOUT:?}");
-        std::thread::sleep(Duration::from_millis(100));
-    }
 }
 
 async fn start_fleet(cluster: &Cluster, args: &Args) -> Result<Fleet> {
@@ -207,7 +193,7 @@ async fn measure_restore(cluster: &Cluster, args: &Args) -> Result<()> {
     print_time("the first key has signed 100 new requests");
     ensure!(sign_batch(0, "old").await?.iter().all(|it| it.replayed), "a retry got a new leaf");
     print_time("it has answered 100 retries from before the history");
-    wait_for_voters(cluster)?;
+    cluster.wait_for_voters();
     print_time("all replicas vote");
     Ok(())
 }

@@ -247,6 +247,17 @@ impl Cluster {
         });
     }
 
+    /// Waits until every replica votes, and one of them knows that. A partial copy votes, but is not ready.
+    #[track_caller]
+    pub fn wait_for_voters(&self) {
+        wait_until("every replica votes", || {
+            let statuses = Vec::from_iter(self.get_statuses().into_iter().flatten());
+            let voters = statuses.iter().filter(|it| it.is_voter && it.applied.is_some());
+            let is_known = statuses.iter().any(|it| it.voting_replicas.len() == self.ledgers.len());
+            (voters.count() == self.ledgers.len() && is_known).then_some(())
+        });
+    }
+
     #[track_caller]
     pub fn wait_for_signers(&self, signers: &[&Node]) {
         let endpoints: Vec<_> = signers.iter().map(|node| node.get_endpoint()).collect();

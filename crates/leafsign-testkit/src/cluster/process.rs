@@ -3,8 +3,9 @@
 use std::fs::OpenOptions;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
@@ -76,6 +77,25 @@ impl Process {
 
     pub fn get_pid(&self) -> Option<u32> {
         get_running_pid(&mut self.child.lock())
+    }
+
+    /// Returns the running process's resident memory in bytes.
+    pub fn read_rss_len(&self) -> Result<u64> {
+        Ok(self.read_stat_field(24)? * rustix::param::page_size() as u64)
+    }
+
+    /// Returns the running process's user and system time.
+    pub fn read_cpu_time(&self) -> Result<Duration> {
+        let tick_count = self.read_stat_field(14)? + self.read_stat_field(15)?;
+        Ok(Duration::from_millis(tick_count * 1000 / rustix::param::clock_ticks_per_second()))
+    }
+
+    /// `number` is that of proc_pid_stat(5), and at least 3.
+    fn read_stat_field(&self, number: usize) -> Result<u64> {
+        let pid = self.get_pid().with_context(|| format!("{} has stopped", self.name))?;
+        let text = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
+        let field = text.rsplit_once(") ").and_then(|(_, rest)| rest.split(' ').nth(number - 3));
+        Ok(field.with_context(|| format!("/proc/{pid}/stat has no field {number}"))?.parse()?)
     }
 
     /// Returns the output of all its processes so far.
