@@ -206,7 +206,7 @@ impl fmt::Display for AgeReport {
 Real: the first {real_binding_count} bindings and their retries, the count and the format of all files, and the audit chain.
 Synthetic:
 - The later records are blobs of zeros in sparse files. They have half as many span checksums, and reading them needs no disk.
-- The filters and partitions have {indexed_count} random requests, which no run's table lists. Reading those tables is too cheap.
+- The filters and partitions have {indexed_count} random requests, which no run's table lists. Only a search by digest reads as many pages as in a real history.
 - The state has no spent leaves, trees or log entries of that age.
 - The replicas share their hash key and their full segments, and their index files unless those are copied."
         )

@@ -2,6 +2,7 @@
 //!
 //! The added records are valid blobs of zeros, in sparse files. The added runs have real zones, and
 //! real filters of random requests, but list no binding in their tables. The partitions have random requests too.
+//! A full run's table of digests has random entries, so that a search reads as many pages as in a real one.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -22,6 +23,8 @@ use crate::{Archive, Result};
 /// No release appends a blob of this kind.
 const FILLER_KIND: u8 = 0;
 const THREAD_COUNT: usize = 4;
+/// Per chunk of a run. Those of a full run fill two pages of fences.
+const DIGEST_COUNT: u64 = 32;
 
 /// The history that [`Archive::append_synthetic_history`] adds.
 pub struct SyntheticHistory {
@@ -235,9 +238,20 @@ impl Filler {
             terms.for_each(|term| filter.insert_term(term));
         }
         for table in Table::ALL {
-            let mut zones = (self.list_offsets(chunks).take_while(|_| table == Table::Zone))
-                .map(|offset| Entry { term: offset, offset: u64::MAX, qualifier: 0 });
-            writer.write_table(table, || Ok(zones.next()))?;
+            let mut entries: Box<dyn Iterator<Item = Entry>> = match table {
+                Table::Zone => Box::new(self.list_offsets(chunks).map(|offset| Entry {
+                    term: offset,
+                    offset: u64::MAX,
+                    qualifier: 0,
+                })),
+                Table::Digest => {
+                    let count = DIGEST_COUNT * (chunks.end - chunks.start);
+                    let terms = generate_sorted(&mut rng, 0..1 << HASH_BITS, count);
+                    Box::new(terms.map(|term| Entry { term, offset: last_offset, qualifier: 0 }))
+                }
+                _ => Box::new(std::iter::empty()),
+            };
+            writer.write_table(table, || Ok(entries.next()))?;
         }
         writer.finish(Vec::new()).map(drop)
     }
