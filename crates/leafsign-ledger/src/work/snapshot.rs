@@ -8,7 +8,9 @@ use crate::ReplicaError;
 use crate::consensus::Members;
 use crate::migration::void::BindingScan;
 use crate::reservations::StorePlacement;
-use crate::state::{Header, Key, KeyIndex, LedgerState, MICROS_PER_SECOND, PrefixAnchor, Sessions};
+use crate::state::{
+    ChunkedVec, Header, Key, KeyIndex, LedgerState, MICROS_PER_SECOND, PrefixAnchor, Sessions,
+};
 use crate::storage::{BlockLayout, InstalledHashes};
 
 /// Time constant of [`RateEstimate::get_leaves_per_hour`].
@@ -62,12 +64,15 @@ pub struct Snapshot {
 /// How fast each key spends leaves. Each replica measures this itself; it is not replicated.
 #[derive(Clone, Debug, Default)]
 pub struct KeyRates {
-    estimates: Arc<Vec<RateEstimate>>,
-    sampled_us: u64,
+    /// A sample leaves that of an idle key unchanged, so it copies only the chunks of the used keys.
+    estimates: Arc<ChunkedVec<RateEstimate>>,
+    /// Of a key that has been idle since the first sample, and has had every sample.
+    idle_estimate: RateEstimate,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 struct RateEstimate {
+    sampled_us: u64,
     sampled_spent: u64,
     last_rate: u64,
     /// Exponentially decayed count and duration; their ratio is unbiased for a young key too.
@@ -92,10 +97,13 @@ impl AppliedSummary {
 
 impl KeyRates {
     pub(super) fn new(state: &LedgerState) -> Self {
+        let idle_estimate = RateEstimate::new(state.header.clock.elapsed_us);
         let create_estimate =
-            |key: &Arc<Key>| RateEstimate { sampled_spent: key.leaves.spent, ..Default::default() };
-        let estimates = Arc::new(state.keys.iter().map(create_estimate).collect());
-        Self { estimates, sampled_us: state.header.clock.elapsed_us }
+            |key: &Arc<Key>| RateEstimate { sampled_spent: key.leaves.spent, ..idle_estimate };
+        Self {
+            estimates: Arc::new(state.keys.iter().map(create_estimate).collect()),
+            idle_estimate,
+        }
     }
 
     pub fn get_leaves_per_hour(&self, key_index: KeyIndex) -> u64 {
@@ -113,15 +121,26 @@ impl KeyRates {
 
     /// Takes a sample once a second of the ledger's clock has passed.
     pub(super) fn update(&mut self, state: &LedgerState) {
-        let elapsed_us = state.header.clock.elapsed_us - self.sampled_us;
-        if elapsed_us >= MICROS_PER_SECOND {
-            self.sampled_us += elapsed_us;
-            let estimates = Arc::make_mut(&mut self.estimates);
-            estimates.resize(state.keys.len(), RateEstimate::default());
-            for (estimate, key) in estimates.iter_mut().zip(&state.keys) {
-                estimate.take_sample(key.leaves.spent, elapsed_us);
+        let now_us = state.header.clock.elapsed_us;
+        if now_us - self.idle_estimate.sampled_us >= MICROS_PER_SECOND {
+            self.take_samples(state.keys.iter().map(|key| key.leaves.spent), now_us);
+        }
+    }
+
+    /// `spent_counts` has one for each key.
+    fn take_samples(&mut self, spent_counts: impl Iterator<Item = u64>, now_us: u64) {
+        let (estimates, previous) = (Arc::make_mut(&mut self.estimates), self.idle_estimate);
+        for (index, spent) in spent_counts.enumerate() {
+            if estimates.get(index).is_none() {
+                estimates.push(RateEstimate::new(previous.sampled_us));
+            }
+            if estimates[index].sampled_spent != spent || estimates[index].decayed_count_micros > 0
+            {
+                estimates[index].skip_idle_samples(&previous);
+                estimates[index].take_sample(spent, now_us);
             }
         }
+        self.idle_estimate.take_sample(0, now_us);
     }
 
     fn get_estimate(&self, key_index: KeyIndex) -> RateEstimate {
@@ -130,7 +149,20 @@ impl KeyRates {
 }
 
 impl RateEstimate {
-    fn take_sample(&mut self, spent: u64, elapsed_us: u64) {
+    fn new(sampled_us: u64) -> Self {
+        Self { sampled_us, ..Self::default() }
+    }
+
+    /// Adds the time up to the last sample of `idle_estimate`, whose decayed duration is the longest possible.
+    fn skip_idle_samples(&mut self, idle_estimate: &Self) {
+        let idle_us = u128::from(idle_estimate.sampled_us - self.sampled_us);
+        self.decayed_duration_us =
+            idle_estimate.decayed_duration_us.min(self.decayed_duration_us + idle_us);
+        self.sampled_us = idle_estimate.sampled_us;
+    }
+
+    fn take_sample(&mut self, spent: u64, now_us: u64) {
+        let elapsed_us = now_us - std::mem::replace(&mut self.sampled_us, now_us);
         let count = spent.saturating_sub(std::mem::replace(&mut self.sampled_spent, spent));
         let count_micros = u128::from(count) * u128::from(MICROS_PER_SECOND);
         let decay =
@@ -151,4 +183,37 @@ pub struct PrefixSummary {
     pub layout: BlockLayout,
     pub anchor: Option<PrefixAnchor>,
     pub installed: Option<InstalledHashes>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_that_skip_their_idle_samples_get_the_rates_of_keys_that_take_all() {
+        const USED_SECOND: u64 = 7200;
+        // An old key, a young one and one that is used at once.
+        let creation_seconds = [1, USED_SECOND - 10, USED_SECOND];
+        let mut rates = KeyRates::default();
+        let mut expected =
+            creation_seconds.map(|it| RateEstimate::new((it - 1) * MICROS_PER_SECOND));
+        for second in 1..USED_SECOND + 600 {
+            let spent = 100 * (second + 1).saturating_sub(USED_SECOND).min(300);
+            let key_count = creation_seconds.iter().filter(|it| **it <= second).count();
+            let now_us = second * MICROS_PER_SECOND;
+            rates.take_samples(std::iter::repeat_n(spent, key_count), now_us);
+            for (index, expected) in (0..).zip(&mut expected[..key_count]) {
+                expected.take_sample(spent, now_us);
+                let estimate = rates.get_estimate(KeyIndex(index));
+                let [actual_rate, expected_rate] =
+                    [&estimate, expected].map(RateEstimate::get_leaves_per_hour);
+                assert!(
+                    actual_rate.abs_diff(expected_rate) <= expected_rate / 50,
+                    "key {index} at {second} s"
+                );
+                assert_eq!(estimate.last_rate, expected.last_rate);
+                assert_eq!(estimate.sampled_us == now_us, spent > 0);
+            }
+        }
+    }
 }
