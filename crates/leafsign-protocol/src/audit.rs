@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
 use utoipa::{IntoParams, ToSchema};
 
-pub use self::history::{AuditHistory, RestorePoint, find_divergence};
+pub use self::history::{AuditHistory, RestoreBoundary, find_divergence};
 use crate::{Attributes, Refusal, format_token_id};
 
 /// Filters of one page of a search; a record must match all that are set.

@@ -5,7 +5,7 @@
 //!
 //! - A serial number starts with a hash of its holder's name, followed by its time of issue.
 //!   Revoking it revokes all lower serial numbers of that holder.
-//! - A new *generation* revokes all certificates of the earlier ones.
+//! - A new *series* revokes all certificates of the earlier ones.
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
@@ -23,7 +23,7 @@ const ISSUE_TIME_LEN: usize = 12;
 /// Identifies a certificate of the cluster's authority.
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct CertificateId {
-    pub generation: u64,
+    pub series: u64,
     /// In hexadecimal. Release 0.3.0 issued random ones.
     pub serial_number: String,
 }
@@ -42,30 +42,26 @@ pub struct OperatorId {
 pub struct RevokedCertificates {
     /// The authority's public key, in hexadecimal.
     pub authority: String,
-    /// Every certificate of a lower generation is revoked.
-    pub generation: u64,
+    /// Every certificate of a lower series is revoked. A node's file of revocations stores it by name.
+    #[serde(rename = "generation")]
+    pub series: u64,
     /// In hexadecimal.
     pub serial_numbers: BTreeSet<String>,
 }
 
 impl CertificateId {
     /// Returns the ID of a certificate that is issued to `name` at `issue_time_ms`.
-    pub fn new(generation: u64, name: &str, issue_time_ms: u64, nonce: [u8; 6]) -> Self {
-        let mut hash = Sha256::digest(crate::encode(&(generation, name)));
+    pub fn new(series: u64, name: &str, issue_time_ms: u64, nonce: [u8; 6]) -> Self {
+        let mut hash = Sha256::digest(crate::encode(&(series, name)));
         // A positive integer without leading zeros keeps its length in DER.
         hash[0] = hash[0] & 0x3f | 0x40;
         let (prefix, nonce) = (hex::encode(&hash[..HOLDER_PREFIX_LEN / 2]), hex::encode(nonce));
-        Self {
-            generation,
-            serial_number: format!("{prefix}{issue_time_ms:0ISSUE_TIME_LEN$x}{nonce}"),
-        }
+        Self { series, serial_number: format!("{prefix}{issue_time_ms:0ISSUE_TIME_LEN$x}{nonce}") }
     }
 
     /// Returns whether the serial number names the holder `name`. None of release 0.3.0 does.
     pub fn has_holder(&self, name: &str) -> bool {
-        Self::new(self.generation, name, 0, [0; 6])
-            .parse_issue_time_ms(&self.serial_number)
-            .is_some()
+        Self::new(self.series, name, 0, [0; 6]).parse_issue_time_ms(&self.serial_number).is_some()
     }
 
     /// Returns the time of issue in `serial_number`, if that belongs to this certificate's holder.
@@ -79,7 +75,7 @@ impl RevokedCertificates {
     pub fn contains(&self, id: &CertificateId) -> bool {
         let range = (Bound::Included(id.serial_number.as_str()), Bound::Unbounded);
         let next = self.serial_numbers.range::<str, _>(range).next();
-        id.generation < self.generation
+        id.series < self.series
             || next.is_some_and(|next| {
                 *next == id.serial_number || id.parse_issue_time_ms(next).is_some()
             })
@@ -89,7 +85,7 @@ impl RevokedCertificates {
     pub fn contains_issued(&self, id: &CertificateId, name: &str, issue_time_ms: u64) -> bool {
         self.contains(id)
             || !id.has_holder(name)
-                && self.contains(&CertificateId::new(id.generation, name, issue_time_ms, [0; 6]))
+                && self.contains(&CertificateId::new(id.series, name, issue_time_ms, [0; 6]))
     }
 
     pub fn contains_operator(&self, operator: &OperatorId) -> bool {
@@ -97,14 +93,14 @@ impl RevokedCertificates {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.generation == 0 && self.serial_numbers.is_empty()
+        self.series == 0 && self.serial_numbers.is_empty()
     }
 
     /// Adds `other` if it belongs to the same authority, and returns whether it does.
     pub fn merge(&mut self, other: &Self) -> bool {
         let is_same_authority = self.authority == other.authority;
         if is_same_authority {
-            self.generation = self.generation.max(other.generation);
+            self.series = self.series.max(other.series);
             self.serial_numbers.extend(other.serial_numbers.iter().cloned());
         }
         is_same_authority
@@ -126,10 +122,9 @@ mod tests {
 
     #[test]
     fn serial_number_revokes_only_the_earlier_certificates_of_its_holder() {
-        let create_id =
-            |generation, name, time_ms| CertificateId::new(generation, name, time_ms, [7; 6]);
+        let create_id = |series, name, time_ms| CertificateId::new(series, name, time_ms, [7; 6]);
         let serial_numbers = [create_id(1, "operator", 0x100).serial_number, "01".into()].into();
-        let revoked = RevokedCertificates { generation: 1, serial_numbers, ..Default::default() };
+        let revoked = RevokedCertificates { series: 1, serial_numbers, ..Default::default() };
         for (id, expected) in [
             (create_id(1, "operator", 0xff), true),
             (create_id(1, "operator", 0x100), true),
@@ -137,8 +132,8 @@ mod tests {
             (create_id(2, "operator", 0xff), false),
             (create_id(1, "signer-0", 0xff), false),
             (create_id(0, "signer-0", 0x101), true),
-            (CertificateId { generation: 1, serial_number: "01".into() }, true),
-            (CertificateId { generation: 1, serial_number: "00".into() }, false),
+            (CertificateId { series: 1, serial_number: "01".into() }, true),
+            (CertificateId { series: 1, serial_number: "00".into() }, false),
         ] {
             assert_eq!(revoked.contains(&id), expected, "{id:?}");
         }

@@ -65,7 +65,7 @@ define_identifiers! {
     /// Random name of a signer process. A restart or a clock gap replaces it.
     pub struct SessionId(#[serde(with = "wide_integer")] pub u128),
 
-    /// Generation of a session and its leases; only grows.
+    /// Identifies a session and its leases. A later session has a higher token.
     pub struct FencingToken { pub epoch: Epoch, pub counter: u64 },
 
     /// Random identifier of a key. Unlike the name, it is never given to another key after a restore.

@@ -58,8 +58,8 @@ pub enum Mutant {
     KeepsUncommittedEntries,
     /// H6: a key that a restore has lost is created again.
     RecreatesLostKey,
-    /// H8: a released head is written to its destination although the reservation is gone.
-    AcceptsHeadWithoutReservation,
+    /// H8: a released head is written to its destination although the intent is gone.
+    AcceptsHeadWithoutIntent,
     /// H10: any majority of votes elects.
     CountsUnconfirmedVote,
     /// H10: any majority of acknowledgements commits.

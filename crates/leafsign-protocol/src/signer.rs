@@ -47,10 +47,10 @@ pub enum SignerMessage {
         timeout_ms: u32,
         submission: Submission,
     },
-    /// Answered with [`ReplicaMessage::Tree`], or not at all if the replica cannot confirm `claim`.
-    FetchTree { tree_id: TreeId, claim: TreeClaim },
+    /// Answered with [`ReplicaMessage::Tree`], or not at all if the replica cannot confirm `access`.
+    FetchTree { tree_id: TreeId, access: TreeAccess },
     /// For a tree that [`has_stored_leaves`]; answered with [`ReplicaMessage::Leaves`], which may
-    /// cover only the first of `subtrees`. Leaf hashes are public, so it needs no claim.
+    /// cover only the first of `subtrees`. Leaf hashes are public, so it needs no access right.
     FetchLeaves { tree_id: TreeId, subtrees: Range<u32> },
     /// The result of a [`TreeJob`]: its leaf hashes if the tree [`has_stored_leaves`], else its
     /// subtree roots. Sent once to the replica that issued it, which reissues a lost job.
@@ -189,7 +189,7 @@ pub struct SignRequest {
 
 /// Why a signer may have a tree's seed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum TreeClaim {
+pub enum TreeAccess {
     Lease(SessionId),
     /// The binding is stored under `request_id`, or under its quoted form.
     Binding {

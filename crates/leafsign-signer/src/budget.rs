@@ -12,7 +12,7 @@ use crate::core::{Client, FairBudget, create_unavailable_problem};
 pub(crate) struct SharedBudget(Arc<Mutex<FairBudget>>);
 
 /// One client's part of a [`SharedBudget`].
-pub(crate) struct Reservation {
+pub(crate) struct Allocation {
     budget: SharedBudget,
     client: Client,
     amount: u64,
@@ -23,13 +23,13 @@ impl SharedBudget {
         Self(Arc::new(Mutex::new(FairBudget::new(capacity))))
     }
 
-    /// Returns an empty reservation.
-    pub fn create_reservation(&self, client: Client) -> Reservation {
-        Reservation { budget: self.clone(), client, amount: 0 }
+    /// Returns an empty allocation.
+    pub fn create_allocation(&self, client: Client) -> Allocation {
+        Allocation { budget: self.clone(), client, amount: 0 }
     }
 }
 
-impl Reservation {
+impl Allocation {
     pub fn grow_to(&mut self, amount: u64) -> Result<(), Problem> {
         let increase = amount.saturating_sub(self.amount);
         if increase > 0 && !self.budget.0.lock().try_acquire(self.client, increase) {
@@ -49,7 +49,7 @@ impl Reservation {
     }
 }
 
-impl Drop for Reservation {
+impl Drop for Allocation {
     fn drop(&mut self) {
         self.shrink_to(0);
     }

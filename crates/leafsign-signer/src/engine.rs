@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::SignerConfig;
-use crate::budget::Reservation;
+use crate::budget::Allocation;
 use crate::core::{
     Action, CallId, Client, Context, Core, Input, SavedState, Time, create_unavailable_problem,
 };
@@ -67,10 +67,10 @@ pub(crate) type PendingSignature = oneshot::Receiver<Result<Signature, Problem>>
 
 /// The bytes to sign, which hold their share of a budget until they are dropped.
 pub(crate) enum Message {
-    /// Without a reservation if its batch has one.
+    /// Without an allocation if its batch has one.
     Memory {
         bytes: Vec<u8>,
-        _reservation: Option<Reservation>,
+        _allocation: Option<Allocation>,
     },
     File(Box<SpoolFile>),
     /// Of a request that may be repeated.

@@ -11,7 +11,7 @@ use leafsign_protocol::http::Problem;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::SignerConfig;
-use crate::budget::{Reservation, SharedBudget};
+use crate::budget::{Allocation, SharedBudget};
 use crate::core::{Client, create_unavailable_problem};
 
 /// Bytes on their way to or from all files. Beyond them, messages wait in turn.
@@ -39,8 +39,8 @@ pub(crate) struct SpoolFile {
 
 struct Resources {
     file: Arc<File>,
-    disk_space: Reservation,
-    _descriptor: Reservation,
+    disk_space: Allocation,
+    _descriptor: Allocation,
 }
 
 /// Part of a message, which counts toward the spool's memory until it is dropped.
@@ -68,9 +68,9 @@ impl Spool {
         client: Client,
         min_byte_count: u64,
     ) -> Result<SpoolFile, Problem> {
-        let mut disk_space = self.disk_space.create_reservation(client);
+        let mut disk_space = self.disk_space.create_allocation(client);
         disk_space.grow_to(min_byte_count)?;
-        let mut descriptor = self.descriptors.create_reservation(client);
+        let mut descriptor = self.descriptors.create_allocation(client);
         descriptor.grow_to(1)?;
         let directory = self.directory.clone();
         let create_file = move || {

@@ -18,10 +18,10 @@ mod tests;
 #[cfg(feature = "synthetic")]
 pub use archive::SyntheticHistory;
 pub use archive::{
-    Archive, ArchiveReader, Attribution, BindingRecord, BlockHash, BlockHashes, BlockLayout,
-    EVENT_BLOB_KIND, Fetch, FetchLimits, FetchResult, HistoryHash, HistoryRequest, IndexCheck,
-    IndexCheckStep, IndexFileVerifier, IndexListing, InstalledHashes, ListedFile, LostRequests,
-    MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN, PartialCopy, PlannedLookup, Record, ScrubCursor,
+    Archive, ArchiveReader, ArchiveRecord, Attribution, BindingRecord, BlockHash, BlockHashes,
+    BlockLayout, EVENT_BLOB_KIND, Fetch, FetchLimits, FetchResult, HistoryHash, HistoryRequest,
+    IndexCheck, IndexCheckStep, IndexFileVerifier, IndexListing, InstalledHashes, ListedFile,
+    LostRequests, MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN, PartialCopy, PlannedLookup, ScrubCursor,
     SearchFilter, compute_block_hash, get_whole_records_len, has_placeholder, is_placeholder_frame,
     parse_records_at, skip_records, verify_received_records,
 };

@@ -15,7 +15,7 @@ use leafsign_ledger::disk::{read_checkpoint, write_checkpoint};
 use leafsign_protocol::operator::Checkpoint;
 use leafsign_protocol::signer::Readiness;
 use leafsign_storage::{
-    Archive, OsFileSystem, Record, SearchFilter, StorageOptions, SyntheticHistory,
+    Archive, ArchiveRecord, OsFileSystem, SearchFilter, StorageOptions, SyntheticHistory,
 };
 
 use crate::cluster::{Cluster, Node, wait_until};
@@ -216,8 +216,8 @@ Synthetic:
 /// Returns the count of bindings by key ID.
 fn count_bindings(archive: &Archive) -> Result<BTreeMap<u64, u64>> {
     let mut counts = BTreeMap::new();
-    let mut count_record = |record: Record<'_>| {
-        if let Record::Binding(binding) = record {
+    let mut count_record = |record: ArchiveRecord<'_>| {
+        if let ArchiveRecord::Binding(binding) = record {
             *counts.entry(binding.key_id).or_default() += 1;
         }
         ControlFlow::Continue(())

@@ -13,7 +13,7 @@ use time::OffsetDateTime;
 use zeroize::Zeroizing;
 
 use crate::identity::BACKDATING;
-use crate::revocation::GENERATION_SHIFT;
+use crate::revocation::SERIES_SHIFT;
 use crate::{ROLE_DOMAIN, Role};
 
 /// Validity of the authority's own certificate: 30 years, the life of a firmware key.
@@ -22,7 +22,7 @@ const AUTHORITY_VALIDITY: Duration = Duration::from_secs(30 * 365 * 86_400);
 /// Issues certificates and revocation lists.
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
-    /// Its generation goes into each certificate and revocation list.
+    /// Its series goes into each certificate and revocation list.
     pub revoked: RevokedCertificates,
 }
 
@@ -70,14 +70,14 @@ impl Authority {
     /// Returns an ID that is not revoked, and whose revocation covers the certificates that any
     /// copy of this authority has issued to `name` until now.
     pub fn create_certificate_id(&self, name: &str) -> CertificateId {
-        let RevokedCertificates { generation, serial_numbers, .. } = &self.revoked;
+        let RevokedCertificates { series, serial_numbers, .. } = &self.revoked;
         let mut nonce = [0; 6];
         leafsign_process::fill_random(&mut nonce);
-        let holder_id = CertificateId::new(*generation, name, 0, nonce);
+        let holder_id = CertificateId::new(*series, name, 0, nonce);
         let times_ms = serial_numbers.iter().filter_map(|text| holder_id.parse_issue_time_ms(text));
         let time_ms =
             times_ms.map(|time_ms| time_ms + 1).fold(SystemClock.get_wall_time_ms(), u64::max);
-        CertificateId::new(*generation, name, time_ms, nonce)
+        CertificateId::new(*series, name, time_ms, nonce)
     }
 
     /// Issues a certificate for a new key. `hosts` are the names that HTTPS clients connect to.
@@ -92,8 +92,8 @@ impl Authority {
             return Err(AuthorityError::ReservedHost(host.clone()));
         }
         let mut params = create_params(name, &[&[role.to_dns_name()], hosts].concat(), validity)?;
-        let CertificateId { generation, serial_number } = self.create_certificate_id(name);
-        params.distinguished_name.push(DnType::OrganizationalUnitName, generation.to_string());
+        let CertificateId { series, serial_number } = self.create_certificate_id(name);
+        params.distinguished_name.push(DnType::OrganizationalUnitName, series.to_string());
         params.serial_number =
             Some(hex::decode(serial_number).expect("an ID is hexadecimal").into());
         params.is_ca = IsCa::ExplicitNoCa;
@@ -120,9 +120,8 @@ impl Authority {
             reason_code: None,
             invalidity_date: None,
         };
-        let number = (u128::from(self.revoked.generation) << GENERATION_SHIFT)
-            + serial_numbers.len() as u128
-            + 1;
+        let number =
+            (u128::from(self.revoked.series) << SERIES_SHIFT) + serial_numbers.len() as u128 + 1;
         let params = CertificateRevocationListParams {
             this_update: now - BACKDATING,
             next_update: now + AUTHORITY_VALIDITY,

@@ -36,7 +36,7 @@ pub struct CertificateInfo {
     pub hosts: Vec<String>,
     pub serial_number: Vec<u8>,
     /// The subject's organizational unit, or 0; see [`RevokedCertificates`].
-    pub generation: u64,
+    pub series: u64,
     pub expiry: SystemTime,
     /// Rounded down to a second.
     pub issue_time_ms: u64,
@@ -83,10 +83,7 @@ impl fmt::Display for Role {
 
 impl CertificateInfo {
     pub fn get_id(&self) -> CertificateId {
-        CertificateId {
-            generation: self.generation,
-            serial_number: hex::encode(&self.serial_number),
-        }
+        CertificateId { series: self.series, serial_number: hex::encode(&self.serial_number) }
     }
 
     pub fn is_revoked(&self, revoked: &RevokedCertificates) -> bool {
@@ -118,7 +115,7 @@ impl CertificateInfo {
         };
         let name = parsed.subject().iter_common_name().find_map(|name| name.as_str().ok());
         let mut units = parsed.subject().iter_organizational_unit();
-        let generation = units.find_map(|unit| unit.as_str().ok()?.parse().ok()).unwrap_or(0);
+        let series = units.find_map(|unit| unit.as_str().ok()?.parse().ok()).unwrap_or(0);
         let expiry_seconds = parsed.validity().not_after.timestamp().max(0).unsigned_abs();
         let start_seconds = parsed.validity().not_before.timestamp().max(0).unsigned_abs();
         Ok(Self {
@@ -126,7 +123,7 @@ impl CertificateInfo {
             role,
             name: name.unwrap_or_default().to_owned(),
             hosts,
-            generation,
+            series,
             serial_number: parsed.raw_serial().to_vec(),
             expiry: SystemTime::UNIX_EPOCH + Duration::from_secs(expiry_seconds),
         })

@@ -18,8 +18,8 @@ use x509_parser::prelude::{CertificateRevocationList, FromDer, X509Certificate};
 
 use crate::CertificateInfo;
 
-/// A revocation list's number is its generation, shifted by this, plus one more than its length.
-pub(crate) const GENERATION_SHIFT: u32 = 32;
+/// A revocation list's number is its series, shifted by this, plus one more than its length.
+pub(crate) const SERIES_SHIFT: u32 = 32;
 const FILE_VERSION: u32 = 1;
 /// Starts the first line, a comment, so that release 0.3.0 reads the file too. Its own have none.
 const CHECKSUM_PREFIX: &str = "# crc32 ";
@@ -42,10 +42,10 @@ pub fn parse_revocations(trust_pem: &str) -> Result<RevokedCertificates, String>
         let der = der.map_err(|error| error.to_string())?;
         let (_, list) =
             CertificateRevocationList::from_der(&der).map_err(|error| error.to_string())?;
-        let generation = list.crl_number().map(|number| number >> GENERATION_SHIFT);
-        let generation = u64::try_from(generation.unwrap_or_default())
+        let series = list.crl_number().map(|number| number >> SERIES_SHIFT);
+        let series = u64::try_from(series.unwrap_or_default())
             .map_err(|_| "the revocation list's number is too large")?;
-        revocations.generation = revocations.generation.max(generation);
+        revocations.series = revocations.series.max(series);
         let entries = list.iter_revoked_certificates();
         revocations.serial_numbers.extend(entries.map(|entry| hex::encode(entry.raw_serial())));
     }
@@ -160,4 +160,17 @@ impl<V: ServerCertVerifier> ServerCertVerifier for RevocationVerifier<V> {
     }
 
     delegate_signature_methods!(verify_tls12_signature, verify_tls13_signature);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keeps_the_field_names_of_the_released_file() {
+        let text = "version = 1\n\n[revocations]\nauthority = \"ab\"\ngeneration = 7\nserial_numbers = [\"01\"]\n";
+        let file: RevocationsFile = toml::from_str(text).unwrap();
+        assert_eq!((file.version, file.revocations.series), (FILE_VERSION, 7));
+        assert_eq!(toml::to_string(&file).unwrap(), text);
+    }
 }

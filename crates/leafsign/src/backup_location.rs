@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use futures_util::TryStreamExt;
 use leafsign_ledger::ReplicaError;
-use leafsign_ledger::backup::{Backup, BackupStore, DirectoryStore, Generation};
+use leafsign_ledger::backup::{Backup, BackupStore, DirectoryStore, RestorePoint};
 use leafsign_ledger::storage::{OsFileSystem, Result, StorageError};
 use leafsign_store::object_store::path::Path;
 use leafsign_store::object_store::{self, GetOptions, ObjectStore, ObjectStoreExt};
@@ -37,13 +37,13 @@ pub struct BucketStore {
     cancellation: SetOnce<()>,
 }
 
-/// The options that select a generation to read.
+/// The options that select a restore point to read.
 #[derive(clap::Args)]
 pub struct SourceOptions {
     /// A directory, or an s3://, gs:// or az:// URL, written by `cluster backup`
     #[arg(long, value_name = "PATH_OR_URL")]
     backup: PathBuf,
-    /// The generation to read, instead of the latest; `cluster verify-backup` lists them
+    /// The number of the restore point to read, instead of the latest; `cluster verify-backup` lists them
     #[arg(long, value_name = "NUMBER")]
     generation: Option<u64>,
 }
@@ -121,39 +121,40 @@ impl BackupLocation {
 }
 
 impl SourceOptions {
-    /// Opens the backup, which may be live or read-only, and selects the generation. Blocks.
-    pub fn open_backup(&self) -> anyhow::Result<(BackupLocation, Backup, Generation)> {
+    /// Opens the backup, which may be live or read-only, and selects the restore point. Blocks.
+    pub fn open_backup(&self) -> anyhow::Result<(BackupLocation, Backup, RestorePoint)> {
         let location = BackupLocation::parse(&self.backup)?;
         let describe_failure = || format!("cannot open the backup {location}");
         let mut backup = location.open_for_reading().with_context(describe_failure)?;
-        for name in backup.reconstruct_generations().with_context(describe_failure)? {
+        for name in backup.reconstruct_restore_points().with_context(describe_failure)? {
             eprintln!(
                 "warning: skipping {name}, which has no manifest, and is damaged or lacks records"
             );
         }
-        let generation = (backup.select_generation(self.generation))
-            .map_err(|error| suggest_generation(&backup, error))
+        let restore_point = (backup.select_restore_point(self.generation))
+            .map_err(|error| suggest_restore_point(&backup, error))
             .with_context(describe_failure)?
             .clone();
-        for later in
-            backup.list_generations().filter(|later| later.get_order() > generation.get_order())
+        for later in backup
+            .list_restore_points()
+            .filter(|later| later.get_order() > restore_point.get_order())
         {
             if let (None, Some(name)) = (self.generation, backup.find_missing_object(later)) {
                 let (number, time) = (later.number, format_time(later.wall_time_ms));
-                eprintln!("warning: skipping generation {number} of {time}, which lacks {name}");
+                eprintln!("warning: skipping restore point {number} of {time}, which lacks {name}");
             }
         }
-        Ok((location, backup, generation))
+        Ok((location, backup, restore_point))
     }
 }
 
-/// Adds the range of generations to an `error` that another generation may not have.
-pub fn suggest_generation(backup: &Backup, error: ReplicaError) -> anyhow::Error {
+/// Adds the range of restore points to an `error` that another restore point may not have.
+pub fn suggest_restore_point(backup: &Backup, error: ReplicaError) -> anyhow::Error {
     let is_damage = matches!(&error, ReplicaError::Storage(cause) if cause.is_corruption());
-    let mut numbers = backup.list_generations().map(|generation| generation.number);
+    let mut numbers = backup.list_restore_points().map(|restore_point| restore_point.number);
     match (numbers.next(), numbers.next_back()) {
         (Some(first), Some(last)) if is_damage => anyhow::anyhow!(
-            "{error}; it has generations between {first} and {last}, which --generation selects"
+            "{error}; it has restore points between {first} and {last}, which --generation selects"
         ),
         _ => error.into(),
     }

@@ -12,14 +12,14 @@ use serde::{Deserialize, Serialize};
 use super::index::StoredIndex;
 use super::keys::decode_state;
 use super::manifest::matches_name;
-use super::{Backup, BackupStore, Generation, Piece, Result};
+use super::{Backup, BackupStore, Piece, RestorePoint, Result};
 use crate::disk::has_version_5;
 use crate::storage::{Archive, HistoryRequest, IndexListing, StorageError};
 
 /// Objects in memory, for the restored replica's background and for those of its peers.
 const MAX_CACHED_COUNT: usize = 8;
 
-/// What a partial archive keeps about its backup. The pieces outlive every generation, so it needs
+/// What a partial archive keeps about its backup. The pieces outlive every restore point, so it needs
 /// no manifest.
 #[derive(Serialize, Deserialize)]
 struct RestoreSource {
@@ -27,7 +27,7 @@ struct RestoreSource {
     pieces: Vec<Piece>,
 }
 
-/// Answers the requests of a partial archive, and of its peers, from one generation.
+/// Answers the requests of a partial archive, and of its peers, from one restore point.
 struct BackupHistory {
     store: Arc<dyn BackupStore>,
     pieces: Vec<Piece>,
@@ -69,39 +69,39 @@ pub fn attach_backup(
 }
 
 impl Backup {
-    /// Returns why `generation` can only be restored whole.
+    /// Returns why `restore_point` can only be restored whole.
     pub fn find_background_obstacle(
         &self,
-        generation: &Generation,
+        restore_point: &RestorePoint,
     ) -> Result<Option<&'static str>> {
-        let checkpoint = self.read_checkpoint(generation)?;
+        let checkpoint = self.read_checkpoint(restore_point)?;
         if !has_version_5(&checkpoint) {
             return Ok(Some("it is of an earlier release"));
         }
         if decode_state(&checkpoint.state)?.get_verifiable_prefix_len() > 0 {
             return Ok(Some("it has records from before release 0.4.0"));
         }
-        if !self.needs_index_copy(generation.archive_len) {
+        if !self.needs_index_copy(restore_point.archive_len) {
             return Ok(Some("it is short"));
         }
-        let history = self.create_history(generation);
-        let listing = history.list_index(generation.archive_len, None)?;
+        let history = self.create_history(restore_point);
+        let listing = history.list_index(restore_point.archive_len, None)?;
         let has_parts = history.get_index()?.list_part_names().all(|it| self.names.contains(&it));
         let has_index = listing.get_indexed_len() > 0 && has_parts;
         Ok((!has_index).then_some("the backup has no whole copy of its index"))
     }
 
-    /// Gives the empty `archive` the last segment of `generation`, and the backup at `location` as the
+    /// Gives the empty `archive` the last segment of `restore_point`, and the backup at `location` as the
     /// source of the others.
     pub(super) fn start_partial_archive(
         &self,
-        (generation, checkpoint): (&Generation, &Checkpoint),
+        (restore_point, checkpoint): (&RestorePoint, &Checkpoint),
         archive: &mut Archive,
         location: &str,
     ) -> Result<()> {
-        let len = generation.archive_len;
+        let len = restore_point.archive_len;
         let start = Archive::locate_last_segment(len, archive.get_segment_len());
-        let pieces = Vec::from_iter(self.list_pieces_after(generation, 0).copied());
+        let pieces = Vec::from_iter(self.list_pieces_after(restore_point, 0).copied());
         let mut last_segment = Vec::new();
         for piece in pieces.iter().filter(|piece| piece.get_range().end > start) {
             let skipped_len = start.saturating_sub(piece.get_range().start) as usize;
@@ -111,14 +111,14 @@ impl Backup {
         Ok(archive.start_partial_copy((checkpoint.mark, len), &last_segment, Some(source))?)
     }
 
-    fn create_history(&self, generation: &Generation) -> BackupHistory {
-        let pieces = self.list_pieces_after(generation, 0).copied().collect();
+    fn create_history(&self, restore_point: &RestorePoint) -> BackupHistory {
+        let pieces = self.list_pieces_after(restore_point, 0).copied().collect();
         BackupHistory::new(self.store.clone(), pieces)
     }
 }
 
 impl BackupHistory {
-    /// Returns the reply to `request`, whose history must continue the restored generation.
+    /// Returns the reply to `request`, whose history must continue the restore point.
     fn read_history(&self, request: &HistoryRequest) -> Result<Vec<u8>, StorageError> {
         match request {
             HistoryRequest::Records { range, .. } => self.read_records(range),
@@ -166,7 +166,7 @@ impl BackupHistory {
         Ok(self.index.lock().insert(index).clone())
     }
 
-    /// Lists the stored runs of this generation that end by `end`. It leaves the file `suspect_id` out
+    /// Lists the stored runs of this restore point that end by `end`. It leaves the file `suspect_id` out
     /// if that is damaged, and every run if the index is of another history.
     fn list_index(&self, end: u64, suspect_id: Option<u64>) -> Result<IndexListing, StorageError> {
         let index = self.reload_index()?;

@@ -1,6 +1,6 @@
 //! A backup's copy of one replica's index, with which a restore signs before its records have arrived.
 //!
-//! The records determine the index, so no generation needs it. A backup keeps only the latest copy:
+//! The records determine the index, so no restore point needs it. A backup keeps only the latest copy:
 //! the *parts* of its files, and one list of those.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,4 +1,4 @@
-//! The names of a backup's objects, and the manifest that lists those of one generation.
+//! The names of a backup's objects, and the manifest that lists those of one restore point.
 //!
 //! Every name ends with a hash of the object, so an object never changes and verifies by itself.
 //! Manifests sort last: a tool that copies in name order has a manifest's objects before it.
@@ -24,8 +24,8 @@ pub type Hash = [u8; 16];
 
 /// One restorable state of the ledger.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Generation {
-    /// From 1. A backup of format version 1 is generation 0.
+pub struct RestorePoint {
+    /// From 1. A backup of format version 1 is restore point 0.
     pub number: u64,
     pub mark: Mark,
     /// Wall time of the entry at `mark`.
@@ -62,8 +62,8 @@ pub struct Piece {
     hash: Hash,
 }
 
-impl Generation {
-    /// Returns the key by which readers sort generations. A copy can hold the backups from before and
+impl RestorePoint {
+    /// Returns the key by which readers sort restore points. A copy can hold the backups from before and
     /// after a restore, whose numbers both start at 1.
     pub fn get_order(&self) -> (LogPosition, u64) {
         (self.mark.position, self.number)
@@ -171,7 +171,7 @@ pub fn is_own_name(name: &str) -> bool {
             .any(|prefix| name.starts_with(prefix))
 }
 
-/// Returns the generation number in `name`, if that is a finished object with `prefix`.
+/// Returns the restore point number in `name`, if that is a finished object with `prefix`.
 pub fn parse_number(prefix: &str, name: &str) -> Option<u64> {
     let (number, _) = name.strip_prefix(prefix)?.split_once('-')?;
     number.parse().ok().filter(|_| is_own_name(name) && !name.ends_with(".tmp"))

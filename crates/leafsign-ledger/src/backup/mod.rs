@@ -1,7 +1,7 @@
-//! Backups: generations of the ledger, as immutable objects in a directory or a bucket.
+//! Backups: restore points of the ledger, as immutable objects in a directory or a bucket.
 //!
-//! A generation is a manifest, a checkpoint, and the pieces of the archive prefix that it names.
-//! Generations share pieces. Seeds are only wrapped. docs/internals/storage.md describes the format.
+//! A restore point is a manifest, a checkpoint, and the pieces of the archive prefix that it names.
+//! Restore points share pieces. Seeds are only wrapped. docs/internals/storage.md describes the format.
 
 mod checkpoint;
 mod history;
@@ -35,7 +35,7 @@ use self::manifest::{
     CHECKPOINT_PREFIX, MANIFEST_PREFIX, compute_hash, format_listing_start, is_own_name,
     matches_name, parse_number,
 };
-pub use self::manifest::{Generation, Page, Piece};
+pub use self::manifest::{Page, Piece, RestorePoint};
 use self::pages::{PAGE_SEGMENT_COUNT, PageCache};
 use self::placeholders::add_placeholder_ranges;
 pub use self::prefix::LoggedPrefix;
@@ -55,7 +55,7 @@ const METADATA_FILE: &str = "metadata";
 
 type Result<T, E = ReplicaError> = std::result::Result<T, E>;
 
-/// An open backup. Every call blocks. After a crash it holds its committed generations.
+/// An open backup. Every call blocks. After a crash it holds its committed restore points.
 pub struct Backup {
     store: Arc<dyn BackupStore>,
     segment_len: u64,
@@ -65,12 +65,12 @@ pub struct Backup {
     /// The store's objects, as listed and changed since.
     names: BTreeSet<String>,
     /// By the name of the manifest, so oldest first.
-    generations: BTreeMap<String, Generation>,
+    restore_points: BTreeMap<String, RestorePoint>,
     pages: PageCache,
-    version_1_generation: Option<Generation>,
+    version_1_restore_point: Option<RestorePoint>,
     /// A later read may find it intact.
     unreadable_manifest_name: Option<String>,
-    /// The archive of the next generation: `pieces`, then `buffer`.
+    /// The archive of the next restore point: `pieces`, then `buffer`.
     pieces: Vec<Piece>,
     buffer: Vec<u8>,
     placeholder_ranges: Vec<Range<u64>>,
@@ -90,7 +90,7 @@ pub struct ArchiveFacts {
 /// The manifests and pages that `Backup::open_store` need not read again.
 #[derive(Default)]
 pub struct ManifestCache {
-    generations: BTreeMap<String, Generation>,
+    restore_points: BTreeMap<String, RestorePoint>,
     pages: PageCache,
 }
 
@@ -102,7 +102,7 @@ impl Backup {
 
     /// Opens a backup, which may be empty, and changes nothing.
     pub fn open_store(store: Arc<dyn BackupStore>, mut cache: ManifestCache) -> Result<Self> {
-        let paged_lens = cache.generations.values().map(Generation::get_paged_len);
+        let paged_lens = cache.restore_points.values().map(RestorePoint::get_paged_len);
         let listed_offset = paged_lens.min().unwrap_or(0);
         let mut backup = Self {
             names: store.list_objects(&format_listing_start(listed_offset))?.into_iter().collect(),
@@ -111,8 +111,8 @@ impl Backup {
             pages: cache.pages,
             store,
             segment_len: StorageOptions::default().archive_segment_len,
-            generations: BTreeMap::new(),
-            version_1_generation: None,
+            restore_points: BTreeMap::new(),
+            version_1_restore_point: None,
             unreadable_manifest_name: None,
             pieces: Vec::new(),
             buffer: Vec::new(),
@@ -124,46 +124,46 @@ impl Backup {
             return Err(refuse("this is a replica's data directory, not a backup"));
         }
         for name in Vec::from_iter(backup.list_manifest_names().cloned()) {
-            if let Some(generation) = cache.generations.remove(&name) {
-                backup.generations.insert(name, generation);
+            if let Some(restore_point) = cache.restore_points.remove(&name) {
+                backup.restore_points.insert(name, restore_point);
                 continue;
             }
             let result = match backup.read_verified_bytes(&name) {
                 Ok(bytes) => {
-                    let generation = Generation::decode_manifest(&name, &bytes)?;
-                    backup.load_pages(&generation).map(|()| generation)
+                    let restore_point = RestorePoint::decode_manifest(&name, &bytes)?;
+                    backup.load_pages(&restore_point).map(|()| restore_point)
                 }
                 Err(error) => Err(error),
             };
             match result {
-                Ok(generation) => _ = backup.generations.insert(name, generation),
+                Ok(restore_point) => _ = backup.restore_points.insert(name, restore_point),
                 Err(error) if error.is_unreadable() => backup.unreadable_manifest_name = Some(name),
                 Err(error) if error.is_corruption() => {}
                 Err(error) => return Err(error.into()),
             }
         }
         // Another writer has replaced the backup, so the cache says nothing about its pieces.
-        let get_paged_len = Generation::get_paged_len;
-        if listed_offset > backup.generations.values().map(get_paged_len).min().unwrap_or(0) {
+        let get_paged_len = RestorePoint::get_paged_len;
+        if listed_offset > backup.restore_points.values().map(get_paged_len).min().unwrap_or(0) {
             return Self::open_store(backup.store, ManifestCache::default());
         }
-        // A live backup removes its expired generations, possibly since the listing.
+        // A live backup removes its expired restore points, possibly since the listing.
         if backup.list_damaged_manifests().next().is_some() {
             let current_names = BTreeSet::from_iter(
                 backup.store.list_objects(&format_listing_start(listed_offset))?,
             );
             backup.names.retain(|name| current_names.contains(name));
         }
-        match backup.read_version_1_generation() {
+        match backup.read_version_1_restore_point() {
             Err(error)
                 if !(error.is_corruption() || error.is_unreadable())
-                    || backup.generations.is_empty() =>
+                    || backup.restore_points.is_empty() =>
             {
                 return Err(error);
             }
-            result => backup.version_1_generation = result.ok().flatten(),
+            result => backup.version_1_restore_point = result.ok().flatten(),
         }
-        if let Some(latest) = backup.generations.values().next_back() {
+        if let Some(latest) = backup.restore_points.values().next_back() {
             backup.pieces = backup.list_pieces_after(latest, 0).copied().collect();
             backup.placeholder_ranges = latest.placeholder_ranges.0.clone();
             backup.prefix_comparison = latest.prefix_comparison.0.clone();
@@ -175,10 +175,10 @@ impl Backup {
     pub fn close(mut self) -> ManifestCache {
         let needed_pages = self.collect_pages();
         self.pages.retain(|page, _| needed_pages.contains(page));
-        ManifestCache { generations: self.generations, pages: self.pages }
+        ManifestCache { restore_points: self.restore_points, pages: self.pages }
     }
 
-    /// Fails unless the store is empty, or holds a backup that a new generation can continue.
+    /// Fails unless the store is empty, or holds a backup that a new restore point can continue.
     pub fn check_writable(&self) -> Result<()> {
         if self.get_base().is_some() {
             return Ok(());
@@ -205,14 +205,14 @@ impl Backup {
         self.segment_len = segment_len;
     }
 
-    /// Returns the generations whose manifests are intact, oldest first.
-    pub fn list_generations(&self) -> impl DoubleEndedIterator<Item = &Generation> {
-        self.version_1_generation.iter().chain(self.generations.values())
+    /// Returns the restore points whose manifests are intact, oldest first.
+    pub fn list_restore_points(&self) -> impl DoubleEndedIterator<Item = &RestorePoint> {
+        self.version_1_restore_point.iter().chain(self.restore_points.values())
     }
 
     /// Returns the mark that the next checkpoint's history must contain.
     pub fn get_base(&self) -> Option<Mark> {
-        self.list_generations().next_back().map(|generation| generation.mark)
+        self.list_restore_points().next_back().map(|restore_point| restore_point.mark)
     }
 
     /// Returns the offset at which `append_archive` continues.
@@ -243,7 +243,7 @@ impl Backup {
         })
     }
 
-    /// Makes `checkpoint` the latest generation, and returns its number. Its archive must have
+    /// Makes `checkpoint` the latest restore point, and returns its number. Its archive must have
     /// been appended.
     pub fn commit_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<u64> {
         let Checkpoint { mark, wall_time_ms, archive_len, .. } = *checkpoint;
@@ -261,7 +261,7 @@ impl Backup {
             true => self.write_pages()?,
             false => (Vec::new(), self.pieces.clone()),
         };
-        let generation = Generation {
+        let restore_point = RestorePoint {
             number,
             mark,
             wall_time_ms,
@@ -272,28 +272,29 @@ impl Backup {
             prefix_comparison: Appended(self.prefix_comparison.clone()),
             pages: Appended(pages),
         };
-        self.write_object(generation.get_checkpoint_name(), bytes)?;
-        // Last: the manifest commits the generation.
-        let (name, bytes) = generation.encode_manifest();
+        self.write_object(restore_point.get_checkpoint_name(), bytes)?;
+        // Last: the manifest commits the restore point.
+        let (name, bytes) = restore_point.encode_manifest();
         self.write_object(name.clone(), bytes)?;
-        self.generations.insert(name, generation);
+        self.restore_points.insert(name, restore_point);
         Ok(number)
     }
 
-    /// Removes the generations that are no longer kept, with one per day for `day_count` days,
-    /// and then every object that no generation needs. After an error, the generations whose
+    /// Removes the restore points that are no longer kept, with one per day for `day_count` days,
+    /// and then every object that no restore point needs. After an error, the restore points whose
     /// manifests remain are still valid.
-    pub fn remove_expired_generations(&mut self, day_count: u32) -> Result<()> {
+    pub fn remove_expired_restore_points(&mut self, day_count: u32) -> Result<()> {
         if let Some(name) = &self.unreadable_manifest_name {
             return Err(refuse(format!("{name} is unreadable, and may need any object")));
         }
-        let times_ms = Vec::from_iter(self.generations.values().map(|kept| kept.wall_time_ms));
-        let mut selection = retention::select_generations(&times_ms, day_count).into_iter();
-        let is_expired = |_: &_, _: &mut _| !selection.next().expect("one value per generation");
-        let expired = Vec::from_iter(self.generations.extract_if(.., is_expired));
+        let times_ms = Vec::from_iter(self.restore_points.values().map(|kept| kept.wall_time_ms));
+        let mut selection = retention::select_restore_points(&times_ms, day_count).into_iter();
+        let is_expired = |_: &_, _: &mut _| !selection.next().expect("one value per restore point");
+        let expired = Vec::from_iter(self.restore_points.extract_if(.., is_expired));
         let result = self.remove_unneeded_objects();
         // Otherwise the next `open_store` would read each of these manifests again.
-        self.generations.extend(expired.into_iter().filter(|(name, _)| self.names.contains(name)));
+        self.restore_points
+            .extend(expired.into_iter().filter(|(name, _)| self.names.contains(name)));
         result
     }
 
@@ -328,13 +329,13 @@ impl Backup {
         self.names.iter().filter(|name| parse_number(MANIFEST_PREFIX, name).is_some())
     }
 
-    /// Returns the objects of all generations, without the pieces below `offset`, which must be the
+    /// Returns the objects of all restore points, without the pieces below `offset`, which must be the
     /// end of a page.
     fn list_needed_names(&self, offset: u64) -> BTreeSet<String> {
-        let checkpoints = self.generations.values().map(Generation::get_checkpoint_name);
+        let checkpoints = self.restore_points.values().map(RestorePoint::get_checkpoint_name);
         let pieces = self.collect_pieces(offset).into_iter().map(|piece| piece.get_name());
         let pages = self.collect_pages().into_iter().map(|page| page.get_name());
-        pieces.chain(checkpoints).chain(pages).chain(self.generations.keys().cloned()).collect()
+        pieces.chain(checkpoints).chain(pages).chain(self.restore_points.keys().cloned()).collect()
     }
 
     /// A repair can add a piece below `listed_offset` to `names`, so this leaves those out.
@@ -352,13 +353,13 @@ impl Backup {
         name == VERSION_1_ARCHIVE && self.names.contains(VERSION_1_CHECKPOINT)
     }
 
-    fn read_version_1_generation(&self) -> Result<Option<Generation>> {
+    fn read_version_1_restore_point(&self) -> Result<Option<RestorePoint>> {
         if !self.names.contains(VERSION_1_CHECKPOINT) {
             return Ok(None);
         }
         let bytes = self.store.read_object(VERSION_1_CHECKPOINT, None)?;
         let checkpoint = bytes.map(decode_checkpoint).transpose()?.flatten();
-        Ok(checkpoint.map(|Checkpoint { mark, wall_time_ms, archive_len, .. }| Generation {
+        Ok(checkpoint.map(|Checkpoint { mark, wall_time_ms, archive_len, .. }| RestorePoint {
             number: 0,
             mark,
             wall_time_ms,

@@ -1,4 +1,4 @@
-//! Pages: immutable lists of the pieces of 256 consecutive segments, which generations share.
+//! Pages: immutable lists of the pieces of 256 consecutive segments, which restore points share.
 //!
 //! A manifest names its pages, and only the pieces after them. So neither its length nor the work of a
 //! continuous backup's run grows with the archive.
@@ -9,36 +9,40 @@ use std::sync::Arc;
 use leafsign_protocol::{decode, encode};
 
 use super::manifest::{Page, compute_hash};
-use super::{Backup, Generation, Piece, Result};
+use super::{Backup, Piece, RestorePoint, Result};
 use crate::storage::StorageError;
 
 pub const PAGE_SEGMENT_COUNT: u64 = 256;
 /// Bounds the search for the pieces of a lost page.
 const MAX_CANDIDATE_COUNT: usize = 4096;
 
-/// The pieces of each page that a generation names.
+/// The pieces of each page that a restore point names.
 pub type PageCache = BTreeMap<Page, Arc<[Piece]>>;
 
 impl Backup {
-    /// Returns the pieces of `generation` that end after `offset`, in order.
+    /// Returns the pieces of `restore_point` that end after `offset`, in order.
     pub(super) fn list_pieces_after<'a>(
         &'a self,
-        generation: &'a Generation,
+        restore_point: &'a RestorePoint,
         offset: u64,
     ) -> impl DoubleEndedIterator<Item = &'a Piece> {
-        let pages = generation.pages.0.iter().filter(move |page| page.get_range().end > offset);
-        pages.flat_map(|page| &*self.pages[page]).chain(&generation.pieces)
+        let pages = restore_point.pages.0.iter().filter(move |page| page.get_range().end > offset);
+        pages.flat_map(|page| &*self.pages[page]).chain(&restore_point.pieces)
     }
 
-    /// Returns the pieces of all generations that end after `offset`.
+    /// Returns the pieces of all restore points that end after `offset`.
     pub(super) fn collect_pieces(&self, offset: u64) -> BTreeSet<Piece> {
         let pages = self.collect_pages().into_iter().filter(|page| page.get_range().end > offset);
         let paged = pages.flat_map(|page| &*self.pages[&page]);
-        paged.chain(self.generations.values().flat_map(|it| &it.pieces)).copied().collect()
+        paged.chain(self.restore_points.values().flat_map(|it| &it.pieces)).copied().collect()
     }
 
     pub(super) fn collect_pages(&self) -> BTreeSet<Page> {
-        self.generations.values().flat_map(|generation| &generation.pages.0).copied().collect()
+        self.restore_points
+            .values()
+            .flat_map(|restore_point| &restore_point.pages.0)
+            .copied()
+            .collect()
     }
 
     pub(super) fn has_paged_piece(&self, piece: Piece) -> bool {
@@ -47,9 +51,9 @@ impl Backup {
         pages.flat_map(|(_, pieces)| &**pieces).any(|other| *other == piece)
     }
 
-    /// Reads the pages of `generation` that are not cached.
-    pub(super) fn load_pages(&mut self, generation: &Generation) -> Result<(), StorageError> {
-        for &page in &generation.pages.0 {
+    /// Reads the pages of `restore_point` that are not cached.
+    pub(super) fn load_pages(&mut self, restore_point: &RestorePoint) -> Result<(), StorageError> {
+        for &page in &restore_point.pages.0 {
             if self.pages.contains_key(&page) {
                 continue;
             }
@@ -58,7 +62,7 @@ impl Backup {
                 Ok(bytes) => {
                     decode(&bytes).map_err(|it| StorageError::from_corruption(&name, it))?
                 }
-                // Every generation needs the page, so its loss must not cost them all.
+                // Every restore point needs the page, so its loss must not cost them all.
                 Err(error) if error.is_corruption() || error.is_unreadable() => {
                     let names = self.store.list_objects("")?;
                     let pieces = names.iter().filter_map(|name| Piece::parse_name(name));
@@ -71,10 +75,10 @@ impl Backup {
         Ok(())
     }
 
-    /// Writes the next generation's missing pages. Returns all of them, and the pieces after them.
+    /// Writes the next restore point's missing pages. Returns all of them, and the pieces after them.
     pub(super) fn write_pages(&mut self) -> Result<(Vec<Page>, Vec<Piece>)> {
         let page_len = self.page_segment_count * self.segment_len;
-        let latest = self.generations.values().next_back();
+        let latest = self.restore_points.values().next_back();
         let earlier_pages = latest.map_or(Vec::new(), |it| it.pages.0.clone());
         let (mut pages, mut start) = (Vec::new(), 0);
         for index in 0..self.get_pieces_len() / page_len {
@@ -96,7 +100,7 @@ impl Backup {
         Ok((pages, self.pieces[start..].to_vec()))
     }
 
-    /// Writes a damaged `page` again, if a generation still names it.
+    /// Writes a damaged `page` again, if a restore point still names it.
     pub fn write_page(&mut self, page: Page) -> Result<()> {
         let Some(pieces) = self.pages.get(&page) else { return Ok(()) };
         self.write_object(page.get_name(), encode(&&pieces[..]).into())
@@ -108,7 +112,7 @@ impl Backup {
 fn find_listed_pieces(page: Page, pieces: impl Iterator<Item = Piece>) -> Option<Vec<Piece>> {
     let mut pieces_by_start = BTreeMap::<u64, Vec<Piece>>::new();
     pieces.for_each(|it| pieces_by_start.entry(it.get_range().start).or_default().push(it));
-    // A shorter piece belongs to a generation that ended inside its segment.
+    // A shorter piece belongs to a restore point that ended inside its segment.
     let (mut choices, mut offset) = (Vec::new(), page.get_range().start);
     while offset < page.get_range().end {
         let mut candidates = pieces_by_start.remove(&offset)?;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::{Backup, Result};
-use crate::storage::{LostRequests, Record, parse_records_at, verify_received_records};
+use crate::storage::{ArchiveRecord, LostRequests, parse_records_at, verify_received_records};
 
 /// What some records lack. The order puts unknown requests first, since those stop keys after a restore.
 #[derive(Clone, Copy, Default, Eq, Ord, PartialEq, PartialOrd)]
@@ -13,12 +13,12 @@ struct Loss {
 }
 
 impl Backup {
-    /// Returns the ranges of the next generation's archive that hold only placeholders.
+    /// Returns the ranges of the next restore point's archive that hold only placeholders.
     pub fn list_placeholder_ranges(&self) -> Vec<Range<u64>> {
         self.placeholder_ranges.clone()
     }
 
-    /// Gives the next generation those of the ledger's `bytes` for one of
+    /// Gives the next restore point those of the ledger's `bytes` for one of
     /// [`Self::list_placeholder_ranges`] that hold records, or that know more requests than the
     /// backup's placeholders. It ignores invalid `bytes`. Call it before any append.
     pub fn replace_placeholders(&mut self, range: Range<u64>, bytes: &[u8]) -> Result<()> {
@@ -46,8 +46,10 @@ pub fn add_placeholder_ranges(ranges: &mut Vec<Range<u64>>, records: &[u8], offs
     for (range, record) in parse_records_at(records, offset).flatten() {
         let range = offset + range.start as u64..offset + range.end as u64;
         match (record, ranges.last_mut()) {
-            (Record::Placeholder(_), Some(last)) if last.end == range.start => last.end = range.end,
-            (Record::Placeholder(_), _) => ranges.push(range),
+            (ArchiveRecord::Placeholder(_), Some(last)) if last.end == range.start => {
+                last.end = range.end
+            }
+            (ArchiveRecord::Placeholder(_), _) => ranges.push(range),
             _ => {}
         }
     }
@@ -56,7 +58,9 @@ pub fn add_placeholder_ranges(ranges: &mut Vec<Range<u64>>, records: &[u8], offs
 /// Yields the end and the loss of each of the valid `records` at `offset`.
 fn list_losses(records: &[u8], offset: u64) -> impl Iterator<Item = (usize, Loss)> {
     parse_records_at(records, offset).flatten().map(|(range, record)| {
-        let Record::Placeholder(requests) = record else { return (range.end, Loss::default()) };
+        let ArchiveRecord::Placeholder(requests) = record else {
+            return (range.end, Loss::default());
+        };
         let unknown_len = if requests == LostRequests::Unknown { range.len() } else { 0 };
         (range.end, Loss { unknown_len, placeholder_len: range.len() })
     })

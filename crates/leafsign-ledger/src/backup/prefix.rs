@@ -38,7 +38,7 @@ impl Backup {
         Some(LoggedPrefix { layout, digest: anchor.digest, is_accepted: anchor.is_accepted })
     }
 
-    /// Returns the records of the next generation that differ from `prefix`, or `None` if it needs
+    /// Returns the records of the next restore point that differ from `prefix`, or `None` if it needs
     /// [`Self::compare_prefix`].
     pub fn list_differing_ranges(&self, prefix: &LoggedPrefix) -> Option<Vec<Range<u64>>> {
         let comparison = self.prefix_comparison.as_ref().filter(|it| it.digest == prefix.digest)?;

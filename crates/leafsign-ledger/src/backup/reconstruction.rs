@@ -1,4 +1,4 @@
-//! Generations whose manifest is missing. A checkpoint is written after its records, and the names
+//! Restore points whose manifest is missing. A checkpoint is written after its records, and the names
 //! of those state their ranges, so a reader can do without the manifest.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,30 +7,30 @@ use leafsign_protocol::LogPosition;
 
 use super::checkpoint::decode_checkpoint;
 use super::manifest::{CHECKPOINT_PREFIX, MANIFEST_PREFIX, compute_hash, parse_number};
-use super::{Backup, Generation, Piece, Result};
+use super::{Backup, Piece, RestorePoint, Result};
 
 impl Backup {
-    /// Adds the generation of each checkpoint that is later than all manifests, and returns the names
+    /// Adds the restore point of each checkpoint that is later than all manifests, and returns the names
     /// of the checkpoints for which that is impossible. Only for a backup that is not written afterwards.
-    pub fn reconstruct_generations(&mut self) -> Result<Vec<String>> {
-        let latest = self.list_generations().map(Generation::get_order).max();
+    pub fn reconstruct_restore_points(&mut self) -> Result<Vec<String>> {
+        let latest = self.list_restore_points().map(RestorePoint::get_order).max();
         let mut unusable_names = Vec::new();
         for (name, number) in self.list_unlisted_checkpoints() {
             if self.list_damaged_manifests().any(|(_, other)| other == number) {
                 continue;
             }
-            let Some(generation) = self.read_generation_header(&name, number)? else {
+            let Some(restore_point) = self.read_restore_point_header(&name, number)? else {
                 // A live backup removes an expired checkpoint after its manifest.
                 if self.store.list_objects(CHECKPOINT_PREFIX)?.contains(&name) {
                     unusable_names.push(name);
                 }
                 continue;
             };
-            match self.find_pieces(&generation) {
-                _ if Some(generation.get_order()) <= latest => {}
+            match self.find_pieces(&restore_point) {
+                _ if Some(restore_point.get_order()) <= latest => {}
                 Some(pieces) => {
-                    let generation = Generation { pieces, ..generation };
-                    self.generations.insert(generation.encode_manifest().0, generation);
+                    let restore_point = RestorePoint { pieces, ..restore_point };
+                    self.restore_points.insert(restore_point.encode_manifest().0, restore_point);
                 }
                 None => unusable_names.push(name),
             }
@@ -40,7 +40,7 @@ impl Backup {
 
     /// Returns the names and the numbers of the manifests that cannot be read.
     pub(super) fn list_damaged_manifests(&self) -> impl Iterator<Item = (&String, u64)> {
-        let names = self.names.iter().filter(|name| !self.generations.contains_key(*name));
+        let names = self.names.iter().filter(|name| !self.restore_points.contains_key(*name));
         names.filter_map(|name| Some((name, parse_number(MANIFEST_PREFIX, name)?)))
     }
 
@@ -48,10 +48,10 @@ impl Backup {
     pub(super) fn find_damaged_order(&self, number: u64) -> Result<Option<(LogPosition, u64)>> {
         let mut order = None;
         for (name, _) in self.list_unlisted_checkpoints().iter().filter(|it| it.1 == number) {
-            let Some(generation) = self.read_generation_header(name, number)? else {
+            let Some(restore_point) = self.read_restore_point_header(name, number)? else {
                 return Ok(None);
             };
-            order = order.max(Some(generation.get_order()));
+            order = order.max(Some(restore_point.get_order()));
         }
         Ok(order)
     }
@@ -64,11 +64,11 @@ impl Backup {
             .collect()
     }
 
-    /// Returns the generation of the checkpoint `name` without its pieces, unless that is damaged.
-    fn read_generation_header(&self, name: &str, number: u64) -> Result<Option<Generation>> {
+    /// Returns the restore point of the checkpoint `name` without its pieces, unless that is damaged.
+    fn read_restore_point_header(&self, name: &str, number: u64) -> Result<Option<RestorePoint>> {
         let Some(bytes) = self.read_intact_object(name)? else { return Ok(None) };
         let checkpoint_hash = compute_hash(&bytes);
-        Ok(decode_checkpoint(bytes)?.map(|checkpoint| Generation {
+        Ok(decode_checkpoint(bytes)?.map(|checkpoint| RestorePoint {
             number,
             mark: checkpoint.mark,
             wall_time_ms: checkpoint.wall_time_ms,
@@ -81,11 +81,11 @@ impl Backup {
         }))
     }
 
-    /// Returns pieces that cover exactly the archive of `generation`, unless their history is unknown.
-    fn find_pieces(&self, generation: &Generation) -> Option<Vec<Piece>> {
+    /// Returns pieces that cover exactly the archive of `restore_point`, unless their history is unknown.
+    fn find_pieces(&self, restore_point: &RestorePoint) -> Option<Vec<Piece>> {
         // A restore may have discarded the records of an earlier epoch, so those are the last choice.
         let earlier =
-            self.list_generations().filter(|it| it.mark.epoch() < generation.mark.epoch());
+            self.list_restore_points().filter(|it| it.mark.epoch() < restore_point.mark.epoch());
         let earlier_pieces =
             BTreeSet::from_iter(earlier.flat_map(|it| self.list_pieces_after(it, 0)));
         let pieces = Vec::from_iter(self.names.iter().filter_map(|name| Piece::parse_name(name)));
@@ -106,7 +106,7 @@ impl Backup {
                 }
             }
         }
-        let archive_len = generation.archive_len;
+        let archive_len = restore_point.archive_len;
         let get_previous = |piece: &Piece| reached.get(&piece.get_range().start).copied();
         let mut chain =
             Vec::from_iter(std::iter::successors(Some(*reached.get(&archive_len)?), get_previous));

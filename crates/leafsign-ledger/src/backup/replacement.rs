@@ -1,4 +1,4 @@
-//! Replaces records that a backup has copied earlier. Earlier generations keep their own pieces.
+//! Replaces records that a backup has copied earlier. Earlier restore points keep their own pieces.
 
 use std::ops::Range;
 
@@ -21,7 +21,7 @@ impl Backup {
         Ok(bytes)
     }
 
-    /// Gives the next generation the valid `records` at `offset`, in place of whole records of its
+    /// Gives the next restore point the valid `records` at `offset`, in place of whole records of its
     /// pieces. Returns false, and changes no record, if one of those pieces is damaged.
     pub(super) fn replace_records(&mut self, offset: u64, records: &[u8]) -> Result<bool> {
         let range = offset..offset + records.len() as u64;

@@ -1,4 +1,4 @@
-//! Reading one generation: to restore it, or to verify it.
+//! Reading one restore point: to restore it, or to verify it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -8,13 +8,13 @@ use leafsign_protocol::operator::Checkpoint;
 use super::checkpoint::decode_checkpoint;
 use super::keys::{decode_state, list_keys};
 use super::prefix::PrefixHasher;
-use super::{Backup, Generation, Piece, Result, VERSION_1_ARCHIVE, VERSION_1_CHECKPOINT, refuse};
+use super::{Backup, Piece, RestorePoint, Result, VERSION_1_ARCHIVE, VERSION_1_CHECKPOINT, refuse};
 use crate::KeyEncryptionKey;
 use crate::disk::{Metadata, is_restored_file, write_checkpoint, write_metadata};
 use crate::state::{AuditScan, BlobKind, Context};
 use crate::storage::{
-    Archive, BlockLayout, FileSystem, Record, StorageError, StorageOptions, get_whole_records_len,
-    parse_records_at,
+    Archive, ArchiveRecord, BlockLayout, FileSystem, StorageError, StorageOptions,
+    get_whole_records_len, parse_records_at,
 };
 
 /// Exists while a restore writes to a data directory.
@@ -22,7 +22,7 @@ pub(super) const RESTORE_MARKER: &str = "unfinished-restore";
 const VERSION_1_HEADER_LEN: u64 = 16;
 const VERSION_1_READ_LEN: u64 = 8 << 20;
 
-/// What [`Backup::verify_generation`] has checked.
+/// What [`Backup::verify_restore_point`] has checked.
 #[derive(Debug, Eq, PartialEq)]
 pub struct Verification {
     pub record_count: u64,
@@ -45,21 +45,23 @@ pub struct Verification {
 }
 
 impl Backup {
-    /// Returns generation `number`, or else the latest one that has all its objects. A copy of a
+    /// Returns restore point `number`, or else the latest one that has all its objects. A copy of a
     /// live backup can lack some of a later one's. A damaged manifest is not skipped.
-    pub fn select_generation(&self, number: Option<u64>) -> Result<&Generation> {
-        let is_named =
-            |generation: &&Generation| number.is_none_or(|number| number == generation.number);
-        let mut candidates = Vec::from_iter(self.list_generations().filter(is_named));
-        candidates.sort_by_key(|generation| generation.get_order());
+    pub fn select_restore_point(&self, number: Option<u64>) -> Result<&RestorePoint> {
+        let is_named = |restore_point: &&RestorePoint| {
+            number.is_none_or(|number| number == restore_point.number)
+        };
+        let mut candidates = Vec::from_iter(self.list_restore_points().filter(is_named));
+        candidates.sort_by_key(|restore_point| restore_point.get_order());
         let latest = candidates.last().copied();
-        let is_complete = |generation: &&Generation| self.find_missing_object(generation).is_none();
+        let is_complete =
+            |restore_point: &&RestorePoint| self.find_missing_object(restore_point).is_none();
         let selected = candidates.into_iter().rfind(is_complete);
         for (name, damaged_number) in self.list_damaged_manifests() {
             let is_relevant = match number {
                 Some(number) => damaged_number == number,
                 None => (self.find_damaged_order(damaged_number)?)
-                    .is_none_or(|order| Some(order) > selected.map(Generation::get_order)),
+                    .is_none_or(|order| Some(order) > selected.map(RestorePoint::get_order)),
             };
             if is_relevant {
                 let cause = "its hash differs from its name";
@@ -67,55 +69,56 @@ impl Backup {
             }
         }
         selected.ok_or_else(|| {
-            match (latest.and_then(|generation| self.find_missing_object(generation)), number) {
+            match (latest.and_then(|restore_point| self.find_missing_object(restore_point)), number)
+            {
                 (Some(name), _) => StorageError::from_corruption(&name, "it is missing").into(),
-                (None, Some(number)) => refuse(format!("it has no generation {number}")),
+                (None, Some(number)) => refuse(format!("it has no restore point {number}")),
                 (None, None) => refuse("it holds no finished backup"),
             }
         })
     }
 
-    /// Returns an object of `generation` that the store lacks.
-    pub fn find_missing_object(&self, generation: &Generation) -> Option<String> {
+    /// Returns an object of `restore_point` that the store lacks.
+    pub fn find_missing_object(&self, restore_point: &RestorePoint) -> Option<String> {
         let is_missing = |name: &String| !self.names.contains(name);
-        match generation.number {
+        match restore_point.number {
             0 => Some(VERSION_1_ARCHIVE.to_owned()).filter(is_missing),
-            _ => self.list_object_names(generation).find(is_missing),
+            _ => self.list_object_names(restore_point).find(is_missing),
         }
     }
 
-    /// Returns the objects that a restore of `generation` reads, as far as they were listed.
+    /// Returns the objects that a restore of `restore_point` reads, as far as they were listed.
     pub(super) fn list_object_names<'a>(
         &'a self,
-        generation: &'a Generation,
+        restore_point: &'a RestorePoint,
     ) -> impl Iterator<Item = String> {
-        let pieces = self.list_pieces_after(generation, self.listed_offset).rev();
-        pieces.map(Piece::get_name).chain([generation.get_checkpoint_name()])
+        let pieces = self.list_pieces_after(restore_point, self.listed_offset).rev();
+        pieces.map(Piece::get_name).chain([restore_point.get_checkpoint_name()])
     }
 
-    pub fn read_checkpoint(&self, generation: &Generation) -> Result<Checkpoint> {
-        let bytes = match generation.number {
+    pub fn read_checkpoint(&self, restore_point: &RestorePoint) -> Result<Checkpoint> {
+        let bytes = match restore_point.number {
             0 => self.store.read_object(VERSION_1_CHECKPOINT, None)?.unwrap_or_default(),
-            _ => self.read_object(&generation.get_checkpoint_name())?,
+            _ => self.read_object(&restore_point.get_checkpoint_name())?,
         };
         let checkpoint = decode_checkpoint(bytes)?;
         checkpoint
-            .filter(|checkpoint| checkpoint.mark == generation.mark)
+            .filter(|checkpoint| checkpoint.mark == restore_point.mark)
             .ok_or_else(|| refuse("its checkpoint changed while it was read"))
     }
 
-    /// Verifies `generation` while copying it into an empty data directory. After a failure, that
+    /// Verifies `restore_point` while copying it into an empty data directory. After a failure, that
     /// directory is empty again.
     ///
     /// The copy does not count toward a cold start, so only `recover --restored` can unseal it.
     pub fn restore_into(
         &self,
-        generation: &Generation,
+        restore_point: &RestorePoint,
         target: Arc<dyn FileSystem>,
         options: &StorageOptions,
     ) -> Result<()> {
-        self.fill_directory(generation, target, options, |_, archive| {
-            self.read_records(generation, |records, offset| {
+        self.fill_directory(restore_point, target, options, |_, archive| {
+            self.read_records(restore_point, |records, offset| {
                 archive.append_raw(records).map_err(|error| {
                     // Name the damaged record's offset in the archive, not in `records`.
                     parse_records_at(records, offset).find_map(Result::err).unwrap_or(error)
@@ -128,18 +131,18 @@ impl Backup {
     /// this backup at `location`. [`Self::find_background_obstacle`] must have found none.
     pub fn restore_in_background(
         &self,
-        (generation, location): (&Generation, &str),
+        (restore_point, location): (&RestorePoint, &str),
         target: Arc<dyn FileSystem>,
         options: &StorageOptions,
     ) -> Result<()> {
-        self.fill_directory(generation, target, options, |checkpoint, archive| {
-            self.start_partial_archive((generation, checkpoint), archive, location)
+        self.fill_directory(restore_point, target, options, |checkpoint, archive| {
+            self.start_partial_archive((restore_point, checkpoint), archive, location)
         })
     }
 
     fn fill_directory(
         &self,
-        generation: &Generation,
+        restore_point: &RestorePoint,
         target: Arc<dyn FileSystem>,
         options: &StorageOptions,
         fill_archive: impl FnOnce(&Checkpoint, &mut Archive) -> Result<()>,
@@ -154,7 +157,7 @@ impl Backup {
             names.iter().try_for_each(|name| target.remove_file(name))?;
             target.create_file(RESTORE_MARKER)?;
             target.sync_directory()?;
-            let checkpoint = self.read_checkpoint(generation)?;
+            let checkpoint = self.read_checkpoint(restore_point)?;
             let mut archive = Archive::open(target.clone(), options, 0)?;
             fill_archive(&checkpoint, &mut archive)?;
             archive.create_sync_job()?.run()?;
@@ -170,14 +173,14 @@ impl Backup {
         })
     }
 
-    /// Verifies the state, every record and the audit chain of `generation`. Given `key_encryption_key`, it also
+    /// Verifies the state, every record and the audit chain of `restore_point`. Given `key_encryption_key`, it also
     /// checks that every key unwraps to the seed of its public key. It signs nothing.
-    pub fn verify_generation(
+    pub fn verify_restore_point(
         &self,
-        generation: &Generation,
+        restore_point: &RestorePoint,
         key_encryption_key: Option<&KeyEncryptionKey>,
     ) -> Result<Verification> {
-        let state = decode_state(&self.read_checkpoint(generation)?.state)?;
+        let state = decode_state(&self.read_checkpoint(restore_point)?.state)?;
         key_encryption_key.map_or(Ok(()), |key| key.check_header(&state.header))?;
         let keys = list_keys(&state);
         let offsets = keys.iter().flat_map(|key| &key.summary_offsets);
@@ -198,20 +201,20 @@ impl Backup {
         let mut audit_record_count = 0;
         let mut prefix =
             PrefixHasher::new(BlockLayout::new(state.unanchored_archive_len, self.segment_len));
-        self.read_records(generation, |records, offset| {
+        self.read_records(restore_point, |records, offset| {
             prefix.add_bytes(records);
             for item in parse_records_at(records, offset) {
                 verification.record_count += 1;
                 let (range, record) = item?;
                 match &record {
-                    Record::Binding(binding) => {
+                    ArchiveRecord::Binding(binding) => {
                         verification.binding_count += 1;
                         let is_lost =
                             |start| state.accepted_losses.covers_range(&(start..start + 1));
                         audit_record_count +=
                             u64::from(!Context::find_offset(binding).is_some_and(is_lost));
                     }
-                    Record::Placeholder(_) => {
+                    ArchiveRecord::Placeholder(_) => {
                         let range = offset + range.start as u64..offset + range.end as u64;
                         match state.accepted_losses.covers_range(&range) {
                             true => verification.accepted_loss_len += range.end - range.start,
@@ -220,7 +223,7 @@ impl Backup {
                         has_lost_prefix_record |= range.start < state.unanchored_archive_len;
                         summaries.extract_if(range, |_, _| true).for_each(drop);
                     }
-                    Record::Blob { kind, bytes } => {
+                    ArchiveRecord::Blob { kind, bytes } => {
                         audit_record_count += u64::from(*kind == BlobKind::AdminAction as u8);
                         let summary = summaries.entry(offset + range.start as u64);
                         summary.and_modify(|summary| summary.extend_from_slice(bytes));
@@ -249,13 +252,13 @@ impl Backup {
         Ok(verification)
     }
 
-    /// Verifies the objects that `generation` does not need, and returns the errors of the damaged
-    /// ones. It skips the missing ones, as a live backup removes its expired generations.
-    pub fn verify_other_objects(&self, generation: &Generation) -> Result<Vec<StorageError>> {
+    /// Verifies the objects that `restore_point` does not need, and returns the errors of the damaged
+    /// ones. It skips the missing ones, as a live backup removes its expired restore points.
+    pub fn verify_other_objects(&self, restore_point: &RestorePoint) -> Result<Vec<StorageError>> {
         let mut names = self.list_needed_names(0);
         names.extend(self.list_manifest_names().cloned());
         let mut errors = Vec::new();
-        for name in names.difference(&BTreeSet::from_iter(self.list_object_names(generation))) {
+        for name in names.difference(&BTreeSet::from_iter(self.list_object_names(restore_point))) {
             match self.read_object(name) {
                 Err(error) if !error.is_corruption() => return Err(error.into()),
                 Err(error) if self.store.list_objects("")?.contains(name) => errors.push(error),
@@ -268,17 +271,17 @@ impl Backup {
     /// Passes the archive to `consume` in whole, unparsed records, with their offset.
     fn read_records(
         &self,
-        generation: &Generation,
+        restore_point: &RestorePoint,
         mut consume: impl FnMut(&[u8], u64) -> Result<(), StorageError>,
     ) -> Result<()> {
         let (mut buffer, mut offset) = (Vec::new(), 0);
-        let mut pieces = self.list_pieces_after(generation, 0);
+        let mut pieces = self.list_pieces_after(restore_point, 0);
         while let start = offset + buffer.len() as u64
-            && start < generation.archive_len
+            && start < restore_point.archive_len
         {
             let bytes = match pieces.next() {
                 Some(piece) => self.read_object(&piece.get_name())?,
-                None => self.read_version_1_bytes(start, generation.archive_len)?,
+                None => self.read_version_1_bytes(start, restore_point.archive_len)?,
             };
             buffer.extend(bytes);
             let len = get_whole_records_len(&buffer);

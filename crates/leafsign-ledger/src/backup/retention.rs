@@ -1,24 +1,24 @@
-//! Which generations a backup keeps.
+//! Which restore points a backup keeps.
 //!
-//! The first generation of an hour or a day outlives the others. So a copy of a live backup that
-//! takes hours still receives a whole generation from about when it started.
+//! The first restore point of an hour or a day outlives the others. So a copy of a live backup that
+//! takes hours still receives a whole restore point from about when it started.
 
 use std::collections::BTreeSet;
 
 const MINUTE_MS: u64 = 60_000;
 const HOUR_MS: u64 = 60 * MINUTE_MS;
 const DAY_MS: u64 = 24 * HOUR_MS;
-const MIN_GENERATION_COUNT: usize = 3;
+const MIN_RESTORE_POINT_COUNT: usize = 3;
 
-/// Returns whether to keep each generation, given their wall times, oldest first.
-pub fn select_generations(times_ms: &[u64], day_count: u32) -> Vec<bool> {
+/// Returns whether to keep each restore point, given their wall times, oldest first.
+pub fn select_restore_points(times_ms: &[u64], day_count: u32) -> Vec<bool> {
     let latest_ms = times_ms.last().copied().unwrap_or(0);
     let max_age_ms = u64::from(day_count) * DAY_MS;
-    // Each tier keeps the first generation of each period, up to an age.
+    // Each tier keeps the first restore point of each period, up to an age.
     let tiers = [(1, 10 * MINUTE_MS), (HOUR_MS, DAY_MS), (DAY_MS, max_age_ms)];
     let mut seen_periods = BTreeSet::new();
     let is_kept = |(index, &time_ms): (usize, &u64)| {
-        let mut is_kept = index + MIN_GENERATION_COUNT >= times_ms.len();
+        let mut is_kept = index + MIN_RESTORE_POINT_COUNT >= times_ms.len();
         for (period_ms, max_age_ms) in tiers {
             is_kept |= seen_periods.insert((period_ms, time_ms / period_ms))
                 && latest_ms.abs_diff(time_ms) <= max_age_ms;
@@ -36,7 +36,7 @@ mod tests {
         let mut times_ms = Vec::new();
         for time_ms in (0..=duration_ms).step_by(interval_ms as usize) {
             times_ms.push(time_ms);
-            let mut selection = select_generations(&times_ms, 7).into_iter();
+            let mut selection = select_restore_points(&times_ms, 7).into_iter();
             times_ms.retain(|_| selection.next().unwrap());
         }
         times_ms
@@ -53,7 +53,7 @@ mod tests {
     }
 
     #[test]
-    fn keeps_three_generations_of_a_monthly_backup() {
+    fn keeps_three_restore_points_of_a_monthly_backup() {
         assert_eq!(run_backups(30 * DAY_MS, 120 * DAY_MS), [60, 90, 120].map(|day| day * DAY_MS));
     }
 }

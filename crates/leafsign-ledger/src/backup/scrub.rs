@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::manifest::{Page, Piece};
-use super::{Backup, Generation, Result};
+use super::{Backup, RestorePoint, Result};
 
 /// A pass takes at most this long, and reads at least [`MIN_BYTES_PER_SECOND`].
 const PASS_SECONDS: u64 = 7 * 86_400;
@@ -48,7 +48,7 @@ pub struct Damage {
     pub pieces: BTreeSet<Piece>,
     /// See [`Backup::write_page`].
     pub pages: BTreeSet<Page>,
-    /// Checkpoints and manifests, whose generations are lost.
+    /// Checkpoints and manifests, whose restore points are lost.
     pub other_names: BTreeSet<String>,
     /// Checkpoints and manifests that a later read may find intact.
     pub unreadable_names: BTreeSet<String>,
@@ -106,7 +106,7 @@ impl Backup {
         Ok(())
     }
 
-    /// Returns the damage that writing a generation has found, which that generation needs repaired.
+    /// Returns the damage that writing a restore point has found, which that restore point needs repaired.
     pub fn take_damage(&mut self) -> Damage {
         std::mem::take(&mut self.damage)
     }
@@ -120,24 +120,24 @@ impl Backup {
         self.write_object(piece.get_name(), bytes).map(|()| true)
     }
 
-    /// Forgets the earlier generations that need `piece`, unless the next one needs it too. Returns whether
-    /// it did. A later generation has replaced the piece's records, so no replica need have its bytes.
+    /// Forgets the earlier restore points that need `piece`, unless the next one needs it too. Returns whether
+    /// it did. A later restore point has replaced the piece's records, so no replica need have its bytes.
     pub fn discard_superseded_piece(&mut self, piece: Piece) -> bool {
         if self.pieces.contains(&piece) {
             return false;
         }
-        let needs_piece = |(_, generation): &(&String, &Generation)| {
-            self.list_pieces_after(generation, piece.get_range().start).any(|it| *it == piece)
+        let needs_piece = |(_, restore_point): &(&String, &RestorePoint)| {
+            self.list_pieces_after(restore_point, piece.get_range().start).any(|it| *it == piece)
         };
-        let names = self.generations.iter().filter(needs_piece).map(|(name, _)| name.clone());
-        self.discard_generations(&names.collect());
+        let names = self.restore_points.iter().filter(needs_piece).map(|(name, _)| name.clone());
+        self.discard_restore_points(&names.collect());
         true
     }
 
-    /// Forgets the generations that need one of `names`; `remove_expired_generations` removes them.
-    pub fn discard_generations(&mut self, names: &BTreeSet<String>) {
-        self.generations.retain(|name, generation| {
-            !names.contains(name) && !names.contains(&generation.get_checkpoint_name())
+    /// Forgets the restore points that need one of `names`; `remove_expired_restore_points` removes them.
+    pub fn discard_restore_points(&mut self, names: &BTreeSet<String>) {
+        self.restore_points.retain(|name, restore_point| {
+            !names.contains(name) && !names.contains(&restore_point.get_checkpoint_name())
         });
     }
 }

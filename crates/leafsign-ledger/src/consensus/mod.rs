@@ -86,7 +86,7 @@ pub struct Raft {
     learner_slots: SlotSet,
     log: Log,
     /// Counts truncations, so that the sync of a removed entry acknowledges nothing.
-    log_generation: u64,
+    truncation_count: u64,
     durable_count: u64,
     commit_count: u64,
     /// The leader's entries from the first that conflicts with the log, until they reach its ballot.
@@ -197,13 +197,13 @@ pub enum Output {
     /// Write and fsync the entry, then call [`Raft::handle_sync`].
     Append {
         entry: Entry,
-        log_generation: u64,
+        truncation_count: u64,
     },
     /// Atomically replace the entries from `next_index` on, then call [`Raft::handle_sync`] (H4).
     Replace {
         next_index: u64,
         entries: Vec<Entry>,
-        log_generation: u64,
+        truncation_count: u64,
     },
     /// Durably empty the log, which continues at `next_index`.
     Reset {
@@ -234,7 +234,7 @@ impl Raft {
             regions: Regions::default(),
             permissions: Permissions::default(),
             learner_slots: SlotSet::default(),
-            log_generation: 0,
+            truncation_count: 0,
             durable_count: log.get_next_index(),
             commit_count: logged_commits.fold(log.get_first_index(), u64::max),
             replacement: Vec::new(),
@@ -387,13 +387,13 @@ impl Raft {
     }
 
     /// Records that the entries up to `mark` are durable.
-    pub fn handle_sync(&mut self, log_generation: u64, mark: Mark) {
+    pub fn handle_sync(&mut self, truncation_count: u64, mark: Mark) {
         assert!(
-            log_generation != self.log_generation || self.log.contains(&mark) != Some(false),
+            truncation_count != self.truncation_count || self.log.contains(&mark) != Some(false),
             "the synced entry {} is not in the log",
             mark.position
         );
-        let is_current = log_generation == self.log_generation
+        let is_current = truncation_count == self.truncation_count
             || (is_mutant!(AcceptsStaleSync) && mark.position.index < self.log.get_next_index());
         if is_current && mark.position.index >= self.durable_count {
             self.durable_count = mark.position.index + 1;
@@ -523,7 +523,7 @@ impl Raft {
             return;
         }
         self.log = Log::new(mark, members);
-        self.log_generation += 1;
+        self.truncation_count += 1;
         (self.durable_count, self.commit_count) = (next_index, next_index);
         self.vote = self.vote.max(self.log.get_last_ballot());
         (self.acknowledgements, self.mark_limit, self.replacement) = Default::default();
@@ -558,7 +558,7 @@ impl Raft {
             self.vote
         );
         self.log.append(entry.clone());
-        self.outputs.push(Output::Append { entry, log_generation: self.log_generation });
+        self.outputs.push(Output::Append { entry, truncation_count: self.truncation_count });
     }
 
     /// Replaces the entries from `next_index` on, none of which is committed.
@@ -567,11 +567,11 @@ impl Raft {
         assert!(next_index >= commit_count, "index {next_index} is below commit {commit_count}");
         self.log.truncate(next_index);
         entries.iter().for_each(|entry| self.log.append(entry.clone()));
-        self.log_generation += 1;
+        self.truncation_count += 1;
         self.durable_count = self.durable_count.min(next_index);
         (self.acknowledgements, self.mark_limit) = Default::default();
-        let log_generation = self.log_generation;
-        self.outputs.push(Output::Replace { next_index, entries, log_generation });
+        let truncation_count = self.truncation_count;
+        self.outputs.push(Output::Replace { next_index, entries, truncation_count });
     }
 
     /// Records that at least the first `count` entries are committed.

@@ -356,12 +356,12 @@ impl Raft {
         let is_removed =
             |slot: &&Slot| voter_slots.contains(**slot) && !target_slots.contains(**slot);
         let removal = followers.keys().find(is_removed).map(|slot| members.with_removal(*slot));
-        let is_heard = |id: ReplicaId| {
+        let has_recent_contact = |id: ReplicaId| {
             followers.get(&id.slot).is_none_or(|follower| {
                 follower.has_head && follower.id == Some(id) && now < follower.heard_at + timeout
             })
         };
-        if let Some(joint) = removal.filter(|joint| joint.has_quorum(is_heard)) {
+        if let Some(joint) = removal.filter(|joint| joint.has_quorum(has_recent_contact)) {
             return Some(joint);
         }
         followers.values_mut().find_map(|follower| {

@@ -1,6 +1,6 @@
 //! Stops every earlier history in every store that the ledger has used (M3).
 //!
-//! A *former* store is one that a URL names, and that is not in use. Its record becomes a placeholder
+//! A *former* store is one that a URL names, and that is not in use. Its record becomes a stub record
 //! with a higher set number, which refuses a restore. A history commits without reading the records, so
 //! each head of an earlier epoch gets the new vote too, in the format that releases before 0.4.0
 //! refuse. That includes the unused addresses of the stores in use.
@@ -15,8 +15,8 @@ use std::time::Duration;
 use leafsign_protocol::{Ballot, Epoch};
 
 use crate::reservations::{
-    Content, Head, HeadSearch, LocationState, ObjectAddress, ObjectName, Objects, Record,
-    RecordFormat, StorePlacement, compute_store_id, compute_store_ids, resolve_url,
+    Content, Head, HeadSearch, LocationState, ObjectAddress, ObjectName, Objects, RecordFormat,
+    StorePlacement, StoreRecord, compute_store_id, compute_store_ids, resolve_url,
 };
 
 /// The stores to fence. It also follows the URLs in their records and redirects.
@@ -41,7 +41,7 @@ pub struct FenceReport {
     /// The cause for each URL of the other stores.
     pub errors: BTreeMap<String, String>,
     /// Of the former stores.
-    pub records: Vec<Arc<Record>>,
+    pub records: Vec<Arc<StoreRecord>>,
     /// At any address of any store.
     pub heads: Vec<Head>,
 }
@@ -139,7 +139,7 @@ impl<'a> Pass<'a> {
     fn visit_record(&mut self, address: &ObjectAddress) -> Result<(), Unfinished> {
         let StoreFence { origin, placement, min_sequence, .. } = self.fence;
         let content = self.read_object(address, min_sequence)?;
-        let is_own = |record: &Record| {
+        let is_own = |record: &StoreRecord| {
             record.origin == origin && record.store_id == compute_store_id(&address.url)
         };
         if let Content::Record(record) = &content
@@ -160,10 +160,10 @@ impl<'a> Pass<'a> {
             return Err(Unfinished::Failed(format!("the later epoch {} owns it", stored.owner)));
         }
         // No earlier release reads a membership, and an unfinished change may need this record.
-        if stored.is_placeholder() || stored.membership.is_some() {
+        if stored.is_stub() || stored.membership.is_some() {
             return Ok(());
         }
-        self.objects.write_record(self.now, address, create_placeholder(placement, &stored, epoch));
+        self.objects.write_record(self.now, address, create_stub(placement, &stored, epoch));
         Err(Unfinished::Pending)
     }
 
@@ -203,17 +203,17 @@ impl<'a> Pass<'a> {
     }
 }
 
-/// Returns the placeholder for `stored`. Its format is the only one that holds former stores' URLs.
-fn create_placeholder(placement: &StorePlacement, stored: &Record, epoch: Epoch) -> Record {
-    let mut placeholder = placement.create_placeholder(stored, epoch);
+/// Returns the stub record for `stored`. Its format is the only one that holds former stores' URLs.
+fn create_stub(placement: &StorePlacement, stored: &StoreRecord, epoch: Epoch) -> StoreRecord {
+    let mut stub = placement.create_stub(stored, epoch);
     // Unless a move has retired the set, one higher number makes its other records count as empty.
     let min_set_number = stored.set_number + u64::from(stored.successor_urls.is_none());
-    placeholder.set_number = placeholder.set_number.max(min_set_number);
-    placeholder.resumed_epoch = Some(stored.get_required_epoch());
-    if let RecordFormat::V2(fields) = &mut placeholder.format {
+    stub.set_number = stub.set_number.max(min_set_number);
+    stub.resumed_epoch = Some(stored.get_required_epoch());
+    if let RecordFormat::V2(fields) = &mut stub.format {
         Arc::make_mut(fields).known_urls = stored.list_urls().cloned().collect();
     }
-    placeholder
+    stub
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! Fences the stores that an earlier release has left without retiring them.
 //!
 //! They belong to generation 0 too, so a restore on them would reuse leaves. Each record that answers
-//! becomes a placeholder, which refuses a restore, and the others are tried again without a time limit.
+//! becomes a stub record, which refuses a restore, and the others are tried again without a time limit.
 //! A history commits without reading the records, so the heads of earlier epochs are claimed too.
 //! A listed store that is in use needs only that claim. Every write keeps the object's format.
 
@@ -31,7 +31,7 @@ pub struct FenceContext<'a> {
     pub origin: Epoch,
     /// The leader's, of which an entry is committed.
     pub ballot: Ballot,
-    /// See [`Record::lost_epoch`](crate::reservations::Record::lost_epoch).
+    /// See [`StoreRecord::lost_epoch`](crate::reservations::Record::lost_epoch).
     pub lost_epoch: Option<Epoch>,
     /// The former stores in the log.
     pub logged_urls: &'a [String],
@@ -48,7 +48,7 @@ impl FormerStores {
     ) -> Vec<String> {
         let mut urls = context.logged_urls.to_vec();
         for url in context.logged_urls.iter().map(|url| resolve_url(url, context.configured_urls)) {
-            // The placeholder replaces the only object that may name those stores.
+            // The stub record replaces the only object that may name those stores.
             let unlogged_urls = self.list_unlogged_urls(objects, url, context);
             if unlogged_urls.is_empty() && self.fence_store(now, objects, url, context) {
                 self.finish_store(url);
@@ -85,7 +85,7 @@ impl FormerStores {
             let store_id = compute_store_id(url);
             !known_ids.contains(&store_id) && !self.finished_ids.contains(&store_id)
         };
-        let is_fenced = stored.is_placeholder();
+        let is_fenced = stored.is_stub();
         stored.list_urls().filter(is_unlogged).filter(|_| !is_fenced).cloned().collect()
     }
 
@@ -165,12 +165,12 @@ impl AttemptStep<'_> {
             _ => return Err(FenceStatus::Failed),
         };
         // A skip by time replaces every earlier history, whatever its set number.
-        let is_superseded = !stored.is_placeholder() && Some(stored.owner) < lost_epoch;
+        let is_superseded = !stored.is_stub() && Some(stored.owner) < lost_epoch;
         // No earlier release reads a membership, and an unfinished change may need this record.
         if stored.membership.is_some() || (stored.set_number >= set_number && !is_superseded) {
             return Ok(());
         }
-        let mut record = placement.create_placeholder(&stored, owner);
+        let mut record = placement.create_stub(&stored, owner);
         record.set_number = set_number.max(stored.set_number + 1);
         self.objects.write_record(self.now, address, record);
         Err(FenceStatus::Pending)

@@ -1,7 +1,7 @@
 //! The record that an interrupted move of release 0.4.0 has not written to most of its destination.
 //!
 //! No ceiling rises in the destination before most of its stores are filled. So while most of them have
-//! an earlier record or a placeholder, the ceilings are those of a filled store, or else of a retired
+//! an earlier record or a stub record, the ceilings are those of a filled store, or else of a retired
 //! majority of the previous stores. An empty store shows nothing, since it may have been used.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,12 +11,12 @@ use leafsign_protocol::Epoch;
 
 use crate::quorum::is_majority;
 use crate::reservations::{
-    Content, ObjectAddress, ObjectName, Record, RecordSet, compute_store_id, compute_store_ids,
-    resolve_url,
+    Content, ObjectAddress, ObjectName, RecordSet, StoreRecord, compute_store_id,
+    compute_store_ids, resolve_url,
 };
 
 /// The configured stores, and what a cold start has read of them and of the previous ones.
-pub struct Inheritance<'a, F> {
+pub struct PreviousStoreReader<'a, F> {
     pub set: &'a RecordSet,
     pub configured_urls: &'a [String],
     /// `None` accepts the records of any cluster.
@@ -24,7 +24,7 @@ pub struct Inheritance<'a, F> {
     pub find_content: F,
 }
 
-impl<'a, F: Fn(&ObjectAddress) -> Option<&'a Content>> Inheritance<'a, F> {
+impl<'a, F: Fn(&ObjectAddress) -> Option<&'a Content>> PreviousStoreReader<'a, F> {
     /// Returns the records that the configured ones name, unless nothing can be inherited.
     pub fn list_previous_addresses(&self) -> Vec<ObjectAddress> {
         let records = self.find_unfilled_records().unwrap_or_default();
@@ -41,7 +41,7 @@ impl<'a, F: Fn(&ObjectAddress) -> Option<&'a Content>> Inheritance<'a, F> {
     }
 
     /// Returns the record that stands for each configured one of an earlier set.
-    pub fn find_record(&self) -> Option<Record> {
+    pub fn find_record(&self) -> Option<StoreRecord> {
         let (records, store_ids) =
             (self.find_unfilled_records()?, &compute_store_ids(self.configured_urls));
         let mut retired_sets = BTreeMap::<_, Vec<_>>::new();
@@ -69,17 +69,17 @@ impl<'a, F: Fn(&ObjectAddress) -> Option<&'a Content>> Inheritance<'a, F> {
         let retired_count = filled.clone().filter(|it| it.successor_urls.is_some()).count();
         let is_live = self.is_majority(filled.count()) && !self.is_majority(retired_count);
         // A store of another generation shows nothing either: it can have gone back.
-        let is_usable = |record: &&Arc<Record>| {
+        let is_usable = |record: &&Arc<StoreRecord>| {
             record.owner.get_generation() == latest.owner.get_generation()
                 && (record.set_number < set_number
                     || (record.set_number == set_number
                         && (self.is_valid(record) || (is_live && record.store_ids == *store_ids))))
         };
-        let mut inherited = Record {
+        let mut inherited = StoreRecord {
             store_ids: store_ids.clone(),
             set_number,
             successor_urls: None,
-            ..Record::clone(latest)
+            ..StoreRecord::clone(latest)
         };
         for record in sources.iter().chain(&records) {
             inherited.owner = inherited.owner.max(record.owner);
@@ -92,7 +92,7 @@ impl<'a, F: Fn(&ObjectAddress) -> Option<&'a Content>> Inheritance<'a, F> {
 
     /// Returns the configured records if every store has one, and most are not valid. Only an interrupted
     /// restore may have written them since the earlier release.
-    fn find_unfilled_records(&self) -> Option<Vec<&'a Arc<Record>>> {
+    fn find_unfilled_records(&self) -> Option<Vec<&'a Arc<StoreRecord>>> {
         let records = self.set.list_stores().map(|(_, address)| self.find_own(address));
         let records = records.collect::<Option<Vec<_>>>()?;
         let set_number = records.iter().map(|record| record.set_number).max()?;
@@ -105,14 +105,14 @@ impl<'a, F: Fn(&ObjectAddress) -> Option<&'a Content>> Inheritance<'a, F> {
         is_majority(store_count, self.configured_urls.len())
     }
 
-    fn find_own(&self, address: &ObjectAddress) -> Option<&'a Arc<Record>> {
+    fn find_own(&self, address: &ObjectAddress) -> Option<&'a Arc<StoreRecord>> {
         let Content::Record(record) = (self.find_content)(address)? else { return None };
         let is_own = self.origin.is_none_or(|origin| origin == record.origin)
             && record.store_id == compute_store_id(&address.url);
         is_own.then_some(record)
     }
 
-    fn is_valid(&self, record: &Record) -> bool {
+    fn is_valid(&self, record: &StoreRecord) -> bool {
         record.store_ids == compute_store_ids(self.configured_urls)
             && record.successor_urls.is_none()
     }
@@ -122,7 +122,7 @@ impl<'a, F: Fn(&ObjectAddress) -> Option<&'a Content>> Inheritance<'a, F> {
 pub fn replace_earlier_record(
     store_id: u64,
     content: &Content,
-    inherited: Option<&Record>,
+    inherited: Option<&StoreRecord>,
 ) -> Content {
     match (content, inherited) {
         (Content::Record(stored), Some(inherited))
@@ -130,15 +130,15 @@ pub fn replace_earlier_record(
                 && stored.set_number < inherited.set_number =>
         {
             let owner = inherited.owner.max(stored.owner);
-            Content::Record(Record { store_id, owner, ..inherited.clone() }.into())
+            Content::Record(StoreRecord { store_id, owner, ..inherited.clone() }.into())
         }
         _ => content.clone(),
     }
 }
 
 /// Returns whether `record` only waits for a move's fill: it was retired in favour of the stores of
-/// `store_ids`, or is the placeholder in a store that had no record.
-pub fn is_unfilled(record: &Record, store_ids: &BTreeSet<u64>) -> bool {
+/// `store_ids`, or is the stub record in a store that had no record.
+pub fn is_unfilled(record: &StoreRecord, store_ids: &BTreeSet<u64>) -> bool {
     record.successor_urls.as_deref().map(compute_store_ids).as_ref() == Some(store_ids)
-        || (record.is_placeholder() && record.keys.is_empty())
+        || (record.is_stub() && record.keys.is_empty())
 }

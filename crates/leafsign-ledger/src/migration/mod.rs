@@ -25,7 +25,7 @@ use self::convert::convert_state;
 use self::version_1::{AuditRecord, Entry, ReleasedTail, State, compute_audit_hash};
 use crate::ReplicaError;
 use crate::state::{AcceptedMark, BlobKind, LedgerState};
-use crate::storage::{Archive, Record, StorageError, parse_records_at};
+use crate::storage::{Archive, ArchiveRecord, StorageError, parse_records_at};
 
 const SCAN_BYTES: usize = 1 << 20;
 
@@ -73,14 +73,14 @@ impl Replay {
     ) -> Result<(), ReplicaError> {
         let mut hash = [0; 32];
         let result = visit_records(archive, |record| match record {
-            Record::Binding(binding) => {
+            ArchiveRecord::Binding(binding) => {
                 let record = self.state.encode_audit_record(&binding).unwrap_or_default();
                 hash = compute_audit_hash(hash, &record);
             }
-            Record::Blob { kind, bytes } if kind == BlobKind::AdminAction as u8 => {
+            ArchiveRecord::Blob { kind, bytes } if kind == BlobKind::AdminAction as u8 => {
                 hash = compute_audit_hash(hash, bytes);
             }
-            Record::Blob { .. } | Record::Placeholder(_) => {}
+            ArchiveRecord::Blob { .. } | ArchiveRecord::Placeholder(_) => {}
         });
         match result {
             Ok(()) if hash == self.state.audit_hash => {}
@@ -125,7 +125,7 @@ impl Replay {
 fn list_named_suspensions(archive: &Archive) -> Result<BTreeSet<String>, ReplicaError> {
     let mut names = BTreeSet::new();
     visit_records(archive, |record| {
-        if let Record::Blob { kind, bytes } = record
+        if let ArchiveRecord::Blob { kind, bytes } = record
             && kind == BlobKind::AdminAction as u8
             && let Ok(AuditRecord::Admin { action, .. }) = postcard::from_bytes(bytes)
         {
@@ -140,7 +140,10 @@ fn list_named_suspensions(archive: &Archive) -> Result<BTreeSet<String>, Replica
     Ok(names)
 }
 
-fn visit_records(archive: &Archive, mut visit: impl FnMut(Record<'_>)) -> Result<(), StorageError> {
+fn visit_records(
+    archive: &Archive,
+    mut visit: impl FnMut(ArchiveRecord<'_>),
+) -> Result<(), StorageError> {
     let (reader, mut offset) = (archive.create_reader(), 0);
     while offset < archive.len() {
         let bytes = reader.read_raw(offset, archive.len(), SCAN_BYTES)?;

@@ -1,7 +1,7 @@
 //! Finishes the writes of a move that release 0.4.0 has started. Cluster version 5 waits for them.
 //!
-//! That release writes placeholders to the destination, *retires* a majority of the old records, and
-//! then *fills* a majority of the placeholders. No ceiling rises in between.
+//! That release writes stub records to the destination, *retires* a majority of the old records, and
+//! then *fills* a majority of the stub records. No ceiling rises in between.
 
 use crate::reservations::{MoveStep, StoreMove, StorePlacement};
 

@@ -12,7 +12,7 @@ use leafsign_protocol::KeyId;
 use crate::ReplicaError;
 use crate::consensus::Log;
 use crate::state::{Batch, Decision, KeyIndex, LedgerState, RangeSet, Verdict};
-use crate::storage::{ArchiveReader, Record, StorageError, parse_records_at};
+use crate::storage::{ArchiveReader, ArchiveRecord, StorageError, parse_records_at};
 
 const SCAN_BYTES: usize = 1 << 20;
 
@@ -121,12 +121,12 @@ fn visit_bindings(
         let bytes = reader.read_intact(offset, end, SCAN_BYTES)?;
         for item in parse_records_at(&bytes, offset) {
             match item? {
-                (range, Record::Binding(binding)) => {
+                (range, ArchiveRecord::Binding(binding)) => {
                     let key_index = state.key_ids[&KeyId(binding.key_id)];
                     visit(offset + range.start as u64, key_index, binding.leaf_index);
                 }
-                (_, Record::Placeholder(_)) => has_placeholder = true,
-                (_, Record::Blob { .. }) => {}
+                (_, ArchiveRecord::Placeholder(_)) => has_placeholder = true,
+                (_, ArchiveRecord::Blob { .. }) => {}
             }
         }
         offset += bytes.len() as u64;

@@ -24,8 +24,8 @@ impl Replica {
     pub(super) fn handle_completion(&mut self, completion: Completion, actions: &mut Vec<Action>) {
         self.record_finished_task(&completion);
         match completion {
-            Completion::Synced { log_generation, mark } => {
-                self.raft.handle_sync(log_generation, mark)
+            Completion::Synced { truncation_count, mark } => {
+                self.raft.handle_sync(truncation_count, mark)
             }
             Completion::QuorumEligible => self.eligibility.finish_write(),
             Completion::LogDiscarded => actions.push(Action::Run(Task::Apply(ApplyTask::Discard))),
@@ -187,7 +187,7 @@ impl Replica {
     }
 
     fn handle_replaced(&mut self, summary: AppliedSummary) {
-        if summary.generation != self.summary.generation {
+        if summary.install_count != self.summary.install_count {
             self.raft.install_checkpoint(
                 self.now.monotonic,
                 summary.mark,
@@ -206,7 +206,7 @@ impl Replica {
     }
 
     pub(super) fn handle_job_output(&mut self, output: JobOutput, actions: &mut Vec<Action>) {
-        let current_generation = self.summary.generation;
+        let current_install_count = self.summary.install_count;
         match output {
             JobOutput::None => {}
             JobOutput::Frame { to, frame } => send_job_frame(to, frame, actions),
@@ -276,22 +276,22 @@ impl Replica {
                 self.continue_key_build(operation_id, key, actions)
             }
             JobOutput::KeyGenerated { operation_id, key } => self.propose_key(operation_id, key),
-            JobOutput::Encoded { generation, checkpoint, digest }
-                if generation == current_generation =>
+            JobOutput::Encoded { install_count, checkpoint, digest }
+                if install_count == current_install_count =>
             {
                 self.handle_encoded(checkpoint, digest, actions)
             }
-            JobOutput::Saved { generation, mark } if generation == current_generation => {
+            JobOutput::Saved { install_count, mark } if install_count == current_install_count => {
                 self.handle_saved(mark, actions)
             }
-            JobOutput::Exported { generation, caller, checkpoint }
-                if generation == current_generation =>
+            JobOutput::Exported { install_count, caller, checkpoint }
+                if install_count == current_install_count =>
             {
                 let reply = self.exports.open_export(self.now.monotonic, checkpoint);
                 self.answer_caller(caller, Ok(reply), actions)
             }
-            JobOutput::Answer { generation, caller, result }
-                if generation == current_generation =>
+            JobOutput::Answer { install_count, caller, result }
+                if install_count == current_install_count =>
             {
                 self.answer_caller(caller, result, actions)
             }
@@ -303,7 +303,7 @@ impl Replica {
                     actions,
                 ),
             JobOutput::Scrubbed {
-                generation,
+                install_count,
                 cursor,
                 damaged_offsets,
                 has_new_placeholder,
@@ -313,15 +313,15 @@ impl Replica {
                 if unindexed_offset.is_some() {
                     self.start_read(Read::SaveTailIndex, actions);
                 }
-                self.handle_scrubbed(generation, cursor, damaged_offsets, actions)
+                self.handle_scrubbed(install_count, cursor, damaged_offsets, actions)
             }
             JobOutput::ReadFailed { waiter } => {
                 self.history_copy.record_demand(self.now.monotonic);
                 self.scrub.suspect_damage(self.now.monotonic);
                 waiter.into_iter().for_each(|waiter| self.decline_submission(waiter, actions));
             }
-            JobOutput::PrefixStep { generation, result, installed } => {
-                self.handle_prefix_step(generation, *result, installed, actions)
+            JobOutput::PrefixStep { install_count, result, installed } => {
+                self.handle_prefix_step(install_count, *result, installed, actions)
             }
             JobOutput::Exchanged(result) => self.handle_exchanged(result, actions),
             JobOutput::BackupRead { sequence, bytes } => {

@@ -45,8 +45,8 @@ impl Replica {
     }
 
     pub(super) fn handle_exchanged(&mut self, result: ExchangeResult, actions: &mut Vec<Action>) {
-        let ExchangeResult { generation, copy, fetches, has_stored } = result;
-        let copy = (generation == self.summary.generation).then_some(copy);
+        let ExchangeResult { install_count, copy, fetches, has_stored } = result;
+        let copy = (install_count == self.summary.install_count).then_some(copy);
         let events =
             self.history_copy.handle_exchanged(self.now.monotonic, copy, fetches, has_stored);
         self.route_history_events(events, actions);
@@ -122,7 +122,7 @@ impl Replica {
                         true => FetchLimits { background_len: 0, ..limits },
                         false => limits,
                     });
-                    let job = Job::exchange_fetches(self.summary.generation, results, limits);
+                    let job = Job::exchange_fetches(self.summary.install_count, results, limits);
                     assert!(self.start_job(job, actions), "one fetch job runs at a time");
                 }
                 HistoryEvent::ResumeApplier => {

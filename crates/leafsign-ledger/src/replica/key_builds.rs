@@ -19,7 +19,7 @@ use crate::work::Waiter;
 /// A link that is slow to recover must not cost minutes of work.
 const RENEWAL_TIMEOUT: Duration = NODE_TIMEOUT.saturating_mul(2);
 /// The caller of a frozen signer returns with a hedged attempt, or with the next, after twice that time.
-const SILENCE_TIMEOUT: Duration =
+const IDLE_TIMEOUT: Duration =
     KEY_CREATION_HEDGE_TIME.saturating_mul(3).saturating_add(RENEWAL_TIMEOUT);
 
 /// By operation ID.
@@ -134,7 +134,7 @@ impl KeyBuilds {
         }
         let timeout = match build.caller_state {
             CallerState::Disconnected => RENEWAL_TIMEOUT,
-            CallerState::Waiting | CallerState::Unknown => SILENCE_TIMEOUT,
+            CallerState::Waiting | CallerState::Unknown => IDLE_TIMEOUT,
         };
         if now >= build.renewed_at + timeout {
             tracing::info!(key = %build.spec.name, "cancelled a key creation that no caller waits for");
@@ -259,7 +259,7 @@ mod tests {
         submit_request(&mut builds, Duration::ZERO, 1);
         builds.renew_builds(NODE_TIMEOUT, ConnectionId::default(), &[7]);
         assert!(builds.record_progress(RENEWAL_TIMEOUT, 7, 10));
-        assert!(!builds.clone().record_progress(NODE_TIMEOUT + SILENCE_TIMEOUT, 7, 20));
+        assert!(!builds.clone().record_progress(NODE_TIMEOUT + IDLE_TIMEOUT, 7, 20));
         builds.renew_builds(RENEWAL_TIMEOUT, ConnectionId::default(), &[]);
         assert!(!builds.record_progress(2 * RENEWAL_TIMEOUT, 7, 20));
     }

@@ -43,7 +43,7 @@ impl Replica {
         }
         match self.checkpoints.compare_digests(self.get_voter_slots().len()) {
             Some(CheckpointEvent::Confirmed(checkpoint)) => {
-                let job = Job::save_checkpoint(self.summary.generation, checkpoint);
+                let job = Job::save_checkpoint(self.summary.install_count, checkpoint);
                 actions.push(Action::Run(Task::Job(job)));
             }
             Some(CheckpointEvent::Outvoted(position)) => {
@@ -113,10 +113,10 @@ impl Replica {
                 true
             }
             Some(Chunk::Archive(range)) => {
-                self.start_job(Job::read_chunk(self.summary.generation, caller, range), actions)
+                self.start_job(Job::read_chunk(self.summary.install_count, caller, range), actions)
             }
             Some(Chunk::BlockHashes(range)) => {
-                let job = Job::read_block_hashes(self.summary.generation, caller, range);
+                let job = Job::read_block_hashes(self.summary.install_count, caller, range);
                 self.start_job(job, actions)
             }
             None => false,
@@ -163,14 +163,14 @@ impl Replica {
 
     pub(super) fn handle_scrubbed(
         &mut self,
-        generation: u64,
+        install_count: u64,
         cursor: ScrubCursor,
         mut damaged_offsets: BTreeSet<u64>,
         actions: &mut Vec<Action>,
     ) {
         // An unfinished copy is either installed or removed first.
         damaged_offsets.retain(|offset| {
-            generation == self.summary.generation && *offset < self.summary.archive_len
+            install_count == self.summary.install_count && *offset < self.summary.archive_len
         });
         if self.scrub.is_applier_blocked() {
             actions.push(Action::Run(Task::Apply(ApplyTask::Resume)));
@@ -178,7 +178,7 @@ impl Replica {
         let (now, sources) =
             (self.now.monotonic, self.peers.list_repair_sources(self.now.monotonic));
         let event =
-            self.scrub.handle_scrubbed(now, cursor, damaged_offsets, (generation, &sources));
+            self.scrub.handle_scrubbed(now, cursor, damaged_offsets, (install_count, &sources));
         self.route_scrub_event(event, actions);
     }
 
@@ -244,7 +244,7 @@ impl Replica {
                     .get_unindexed_offset()
                     .filter(|_| self.allows_unknown_placeholders());
                 Job::scrub_archive(
-                    self.summary.generation,
+                    self.summary.install_count,
                     cursor,
                     byte_count,
                     lost_offsets,
@@ -252,8 +252,8 @@ impl Replica {
                     self.get_unverified_prefix_len(),
                 )
             }
-            Some(ScrubEvent::Repair { generation, cursor, offset, records, is_verified }) => {
-                Job::repair_archive(generation, cursor, offset, records, is_verified)
+            Some(ScrubEvent::Repair { install_count, cursor, offset, records, is_verified }) => {
+                Job::repair_archive(install_count, cursor, offset, records, is_verified)
             }
             Some(ScrubEvent::Request { peer, sequence, offset }) if self.repairs_blocks(offset) => {
                 let message = PeerMessage::PrefixRequest {

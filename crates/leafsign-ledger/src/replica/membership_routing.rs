@@ -7,7 +7,7 @@ use leafsign_protocol::{MembershipStatus, ReplicaSet, Slot, SlotSet};
 use super::messages::StatusReport;
 use super::{Phase, Replica};
 use crate::ReplicaConfig;
-use crate::reservations::Record;
+use crate::reservations::StoreRecord;
 
 impl Replica {
     /// Returns the replicas to which the driver must keep links.
@@ -18,7 +18,7 @@ impl Replica {
     /// Call it periodically, and when the applied state or a peer shows later replicas.
     pub(super) fn update_replicas(&mut self) {
         let (origin, applied) = (self.summary.header.origin, self.summary.find_replicas());
-        let recorded = self.find_latest_record().and_then(Record::find_replicas);
+        let recorded = self.find_latest_record().and_then(StoreRecord::find_replicas);
         let earlier_slots = self.known_replicas.get_slots();
         self.known_replicas.choose_latest(origin, applied.map(Arc::new), recorded);
         let slots = self.known_replicas.get_slots();
@@ -54,7 +54,7 @@ impl Replica {
     }
 
     /// Returns the record with the latest replicas, in the log's stores or the configured ones.
-    fn find_latest_record(&self) -> Option<&Record> {
+    fn find_latest_record(&self) -> Option<&StoreRecord> {
         let configured_records = match &self.phase {
             Phase::Following | Phase::Recovering(_) => &self.configured_records[..],
             _ => &[],

@@ -101,7 +101,7 @@ use self::stores::Stores;
 use self::timers::{Timer, Timers};
 use crate::consensus::{Log, Output, Raft, Regions};
 use crate::disk::{HistoryEpochs, Metadata};
-use crate::reservations::{Head, Record};
+use crate::reservations::{Head, StoreRecord};
 use crate::timing::{
     DISK_SPACE_INTERVAL, DRAIN_NOTICE, DRAIN_TIMEOUT, MAINTENANCE_INTERVAL, STATUS_INTERVAL,
 };
@@ -143,7 +143,7 @@ pub struct Replica {
     stored_peer_heads: Vec<Head>,
     /// The latest read of the configured stores since a group has committed. It outlasts
     /// [`Phase::Recovering`], which ends until a majority of the replicas in these records answers.
-    configured_records: Vec<Arc<Record>>,
+    configured_records: Vec<Arc<StoreRecord>>,
     /// The diagnosis, once it is final and this replica has the highest log.
     seal_cause: Option<SealCause>,
     /// Whether the replica with the highest log has a `seal_cause`, so that no campaign can win.
@@ -460,11 +460,11 @@ impl Replica {
     fn process_consensus(&mut self, actions: &mut Vec<Action>) {
         for output in self.raft.take_outputs() {
             let task = match output {
-                Output::Append { entry, log_generation } => {
-                    LogTask::Append { entry, log_generation }
+                Output::Append { entry, truncation_count } => {
+                    LogTask::Append { entry, truncation_count }
                 }
-                Output::Replace { next_index, entries, log_generation } => {
-                    LogTask::Replace { next_index, entries, log_generation }
+                Output::Replace { next_index, entries, truncation_count } => {
+                    LogTask::Replace { next_index, entries, truncation_count }
                 }
                 Output::Reset { next_index } => LogTask::Reset { next_index },
                 Output::Send { to, priority, message } => {

@@ -44,8 +44,10 @@ impl Replica {
                 PrefixEvent::Run(task) => {
                     // One step runs at a time, so it needs no free slot of the queue.
                     self.jobs.add_job(JobQueueKind::Build);
-                    let read =
-                        Read::Prefix { generation: self.summary.generation, task: task.into() };
+                    let read = Read::Prefix {
+                        install_count: self.summary.install_count,
+                        task: task.into(),
+                    };
                     actions.push(Action::Run(Task::Apply(ApplyTask::Read(read))));
                 }
                 PrefixEvent::Request { peer, sequence, request } => {
@@ -65,13 +67,14 @@ impl Replica {
 
     pub(super) fn handle_prefix_step(
         &mut self,
-        generation: u64,
+        install_count: u64,
         result: PrefixResult,
         installed: Option<InstalledHashes>,
         actions: &mut Vec<Action>,
     ) {
         let now = self.now.monotonic;
-        let Some(prefix) = self.prefix.as_mut().filter(|_| generation == self.summary.generation)
+        let Some(prefix) =
+            self.prefix.as_mut().filter(|_| install_count == self.summary.install_count)
         else {
             return;
         };
@@ -95,8 +98,12 @@ impl Replica {
         let caller = Caller { address: Address::Replica(from), sequence };
         let hashes = match (&self.prefix, request) {
             (Some(prefix), PrefixRequest::Blocks { offset }) => {
-                let job =
-                    Job::read_blocks(self.summary.generation, caller, prefix.get_layout(), offset);
+                let job = Job::read_blocks(
+                    self.summary.install_count,
+                    caller,
+                    prefix.get_layout(),
+                    offset,
+                );
                 if self.start_job(job, actions) {
                     return;
                 }

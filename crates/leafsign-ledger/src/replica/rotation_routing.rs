@@ -62,6 +62,6 @@ impl Replica {
 
     fn find_rotation_end(&self) -> Option<RotationEnd> {
         let index = self.summary.header.key_rotation?.finished_index?;
-        Some(RotationEnd { generation: self.summary.generation, index })
+        Some(RotationEnd { install_count: self.summary.install_count, index })
     }
 }

@@ -15,9 +15,9 @@ use crate::vault::KeyEncryptionKey;
 pub struct CheckedEvidence {
     /// What counts everywhere, so that the replica passes it on.
     pub authentic: ObservedMarks,
-    /// Everything that the signer claims. It counts only while the replica's own state is below
+    /// Everything that the signer reports. It counts only while the replica's own state is below
     /// cluster version 5, and is never passed on, since the receiver's state may be later.
-    pub claimed: ObservedMarks,
+    pub reported: ObservedMarks,
     /// The signer's highest mark, unless it is authentic.
     pub unauthenticated_mark: Option<Mark>,
 }
@@ -41,14 +41,14 @@ impl CheckedEvidence {
             activity_time_ms: wall_time_ms,
             highest_epoch: mark.map(|mark| mark.epoch()).unwrap_or_default(),
         };
-        // A restore up to the mark's epoch claims nothing beyond the mark itself.
+        // A restore up to the mark's epoch reports nothing beyond the mark itself.
         let last_restore = evidence
             .last_restore
             .filter(|epoch| authentic_mark.is_some_and(|it| *epoch <= it.epoch()));
         let authentic_time_ms = if authentic_mark == evidence.mark { wall_time_ms } else { 0 };
         Self {
             authentic: observe(authentic_mark, last_restore, authentic_time_ms),
-            claimed: observe(evidence.mark, evidence.last_restore, wall_time_ms),
+            reported: observe(evidence.mark, evidence.last_restore, wall_time_ms),
             unauthenticated_mark,
         }
     }
@@ -70,7 +70,7 @@ mod tests {
         TaggedMark { mark, tag: KeyEncryptionKey::new(&[key_byte; 32]).compute_mark_tag(&mark) }
     }
 
-    /// The signer also claims a restore in epoch 9. The log ends at index 5 of epoch 1.
+    /// The signer also reports a restore in epoch 9. The log ends at index 5 of epoch 1.
     fn check_mark(mark: Mark, tagged_mark: Option<TaggedMark>) -> CheckedEvidence {
         let evidence = SignerEvidence {
             name: "signer".into(),
@@ -115,6 +115,6 @@ mod tests {
         let (tagged_mark, untagged) = (add_tag(1, create_mark(1, 6)), create_mark(1, 7));
         let checked = check_mark(untagged, Some(tagged_mark));
         assert_eq!(checked.authentic.answered.map(|it| it.mark), Some(tagged_mark.mark));
-        assert_eq!(checked.claimed.answered.map(|it| it.mark), Some(untagged));
+        assert_eq!(checked.reported.answered.map(|it| it.mark), Some(untagged));
     }
 }

@@ -61,7 +61,7 @@ impl Replica {
                 return self.answer_heartbeat(to, heartbeat, actions);
             }
             SignerMessage::SubmitJob { job_id, nodes } => {
-                // If the queue is full, the claim times out and another signer builds the slice.
+                // If the queue is full, the assignment times out and another signer builds the slice.
                 if let Some(nodes) = self.get_leader().and_then(|it| it.accept_nodes(job_id, nodes))
                 {
                     self.start_job(nodes.create_job(), actions);
@@ -86,7 +86,7 @@ impl Replica {
                 }
                 return;
             }
-            SignerMessage::FetchTree { tree_id, claim } => Read::Tree { to, tree_id, claim },
+            SignerMessage::FetchTree { tree_id, access } => Read::Tree { to, tree_id, access },
             SignerMessage::FetchLeaves { tree_id, subtrees } => {
                 let can_compute = !self.signers.has_wire_version_5(to);
                 Read::Leaves { to, tree_id, subtrees, can_compute }
@@ -200,7 +200,8 @@ impl Replica {
         let (key, log) = (&self.config.key_encryption_key, self.raft.get_log());
         let tagged_mark = details.as_ref().and_then(|details| details.tagged_mark);
         let checked = CheckedEvidence::new(&evidence, tagged_mark, mark_time_ms, key, log);
-        let ignored_mark = checked.unauthenticated_mark.filter(|_| !self.trusts_claimed_marks());
+        let ignored_mark =
+            checked.unauthenticated_mark.filter(|_| !self.trusts_unauthenticated_marks());
         let relation = match evidence.mark {
             Some(mark) if !self.summary.header.supersedes(mark.epoch()) => {
                 self.marks.classify(log, &mark)
@@ -267,7 +268,11 @@ impl Replica {
         let connection = Connection {
             name: evidence.name,
             instance: SignerInstance { session_id, address, has_missing_mark },
-            observed: if self.trusts_claimed_marks() { checked.claimed } else { checked.authentic },
+            observed: if self.trusts_unauthenticated_marks() {
+                checked.reported
+            } else {
+                checked.authentic
+            },
             has_details: details.is_some(),
             clock_offset_ms,
             tree_job_count: jobs.len() as u32,
@@ -286,7 +291,7 @@ impl Replica {
     }
 
     /// Returns whether a signer's unauthenticated mark counts, as it did in release 0.4.0.
-    pub(super) fn trusts_claimed_marks(&self) -> bool {
+    pub(super) fn trusts_unauthenticated_marks(&self) -> bool {
         self.summary.header.origin.is_some() && !self.summary.header.has_version_5()
     }
 

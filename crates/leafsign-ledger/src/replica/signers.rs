@@ -20,8 +20,8 @@ pub struct Signers {
     connections: BTreeMap<ConnectionId, (Duration, Connection)>,
     /// Outlives the connections: stopping a signer must not erase what it has shown.
     authentic: ObservedMarks,
-    /// Like `authentic`, with the unauthenticated marks; see [`CheckedEvidence::claimed`].
-    claimed: ObservedMarks,
+    /// Like `authentic`, with the unauthenticated marks; see [`CheckedEvidence::reported`].
+    reported: ObservedMarks,
 }
 
 #[derive(Clone, Debug)]
@@ -53,8 +53,8 @@ impl Signers {
         self.authentic
     }
 
-    pub fn get_claimed_marks(&self) -> ObservedMarks {
-        self.claimed
+    pub fn get_reported_marks(&self) -> ObservedMarks {
+        self.reported
     }
 
     /// Returns whether the signer on connection `id` is known to speak only wire version 5.
@@ -111,7 +111,7 @@ impl Signers {
         evidence: &CheckedEvidence,
     ) {
         self.authentic.merge(&evidence.authentic);
-        self.claimed.merge(&evidence.claimed);
+        self.reported.merge(&evidence.reported);
         self.connections.insert(id, (now, connection));
     }
 

@@ -216,8 +216,8 @@ impl Replica {
 
     pub(super) fn get_observed_marks(&self) -> ObservedMarks {
         let mut observed = self.get_authentic_marks();
-        if self.trusts_claimed_marks() {
-            observed.merge(&self.signers.get_claimed_marks());
+        if self.trusts_unauthenticated_marks() {
+            observed.merge(&self.signers.get_reported_marks());
         }
         observed
     }

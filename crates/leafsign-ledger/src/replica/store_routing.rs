@@ -6,7 +6,7 @@ use super::messages::HeadAccess;
 use super::timers::Timer;
 use super::{Action, Replica, create_id};
 use crate::consensus::{Log, Permissions};
-use crate::reservations::{HeadEvent, Record, compute_store_id};
+use crate::reservations::{HeadEvent, StoreRecord, compute_store_id};
 use crate::state::Seal;
 
 impl Replica {
@@ -167,7 +167,7 @@ impl Replica {
 }
 
 /// Returns the epoch that has claimed `record`, if it is later than the end of `log`.
-pub(super) fn find_later_owner(log: &Log, record: &Record) -> Option<Epoch> {
+pub(super) fn find_later_owner(log: &Log, record: &StoreRecord) -> Option<Epoch> {
     let is_claimed = record.owner > log.get_last_ballot().term.epoch;
     (is_claimed && !is_mutant!(OverwritesClaimedRecord)).then_some(record.owner)
 }

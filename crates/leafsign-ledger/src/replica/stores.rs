@@ -13,8 +13,8 @@ use crate::ReplicaConfig;
 use crate::consensus::Members;
 use crate::reservations::{
     Content, Head, HeadEvent, HeadMover, HeadProxy, HeadSearch, HeadState, HeadUpdate, HeadWriter,
-    MoveContext, Object, ObjectAddress, ObjectName, Objects, Record, RecordFormat, RecordSet,
-    RecordState, SealWrite, StoreLayout, StoreMember, StoreMembership, StorePlacement, StoredHead,
+    MoveContext, Object, ObjectAddress, ObjectName, Objects, RecordFormat, RecordSet, RecordState,
+    SealWrite, StoreLayout, StoreMember, StoreMembership, StorePlacement, StoreRecord, StoredHead,
     compute_store_id, has_majority, resolve_url,
 };
 use crate::timing::{HEAD_READ_INTERVAL, IDLE_ENTRY_INTERVAL, STATUS_INTERVAL};
@@ -220,7 +220,7 @@ impl Stores {
 
     /// Returns whether the head's own vote, or a record, shows that `generation` uses the head's store.
     pub fn is_head_in_generation(&self, generation: u8) -> bool {
-        let lists_store = |record: &Arc<Record>| {
+        let lists_store = |record: &Arc<StoreRecord>| {
             record.owner.get_generation() >= generation
                 && record.store_ids.contains(&self.head_store_id)
         };
@@ -320,7 +320,7 @@ impl Stores {
             || !self.records.get_membership().list_sets().any(|set| has_majority(set, is_unusable))
     }
 
-    pub fn list_valid_records(&self) -> impl Iterator<Item = (&Object, &Record)> {
+    pub fn list_valid_records(&self) -> impl Iterator<Item = (&Object, &StoreRecord)> {
         self.records.list_objects(&self.objects).filter_map(|(store_id, object)| {
             match self.classify_record(store_id, object) {
                 RecordState::Valid(record) => Some((object, &**record)),
@@ -330,7 +330,7 @@ impl Stores {
     }
 
     /// Returns the records that an epoch after the log's has claimed, and then left.
-    pub fn list_superseded_records(&self) -> impl Iterator<Item = &Record> {
+    pub fn list_superseded_records(&self) -> impl Iterator<Item = &StoreRecord> {
         self.records.list_objects(&self.objects).filter_map(|(store_id, object)| {
             match self.classify_record(store_id, object) {
                 RecordState::Moved(record) if record.owner > self.log_epoch => Some(&**record),
@@ -342,7 +342,7 @@ impl Stores {
     /// `assess_record` returns the state of a valid record.
     pub fn list_statuses(
         &self,
-        mut assess_record: impl FnMut(&Record) -> StoreState,
+        mut assess_record: impl FnMut(&StoreRecord) -> StoreState,
     ) -> Vec<StoreStatus> {
         let describe_store = |(store_id, address): (u64, &ObjectAddress)| {
             let unread = Object::default();
@@ -461,7 +461,7 @@ impl Stores {
     }
 
     /// Only a store that an operator has given the record gets a head (S9).
-    fn find_current_record(&self, store_id: u64) -> Option<&Record> {
+    fn find_current_record(&self, store_id: u64) -> Option<&StoreRecord> {
         let found = self.list_valid_records().find(|(object, record)| {
             record.store_id == store_id && object.get_sequence() >= self.requested_sequence
         });
@@ -488,7 +488,7 @@ impl Stores {
     }
 
     /// Returns the valid and the retired records of the present and the replaced stores.
-    fn list_observed_records(&self) -> impl Iterator<Item = &Arc<Record>> {
+    fn list_observed_records(&self) -> impl Iterator<Item = &Arc<StoreRecord>> {
         let sets = self.replaced_records.iter().flatten().chain([&self.records]);
         let objects = sets.flat_map(|records| records.list_objects(&self.objects));
         objects.filter_map(|(store_id, object)| match self.classify_record(store_id, object) {

@@ -12,7 +12,7 @@ use leafsign_store::ObjectName;
 use super::membership::{StoreMember, StoreMembership};
 use super::objects::{Content, ObjectAddress, Objects};
 use super::placement::resolve_url;
-use super::record::Record;
+use super::record::StoreRecord;
 use super::store_id::{compute_store_id, compute_store_ids};
 
 /// One command's view of the stores that it needs.
@@ -24,7 +24,7 @@ pub struct Enrolment<'a> {
     /// The applied one.
     pub membership: &'a StoreMembership,
     /// Has the cluster, the epoch and the heads' stores, and no key.
-    pub template: &'a Record,
+    pub template: &'a StoreRecord,
     /// Whether a present member that does not answer stays one. Otherwise it is an error.
     pub keeps_failing_members: bool,
     /// Earlier observations and failures do not count.
@@ -69,8 +69,11 @@ impl Enrolment<'_> {
         }
         for address in unenrolled.iter().filter(|_| is_read) {
             let nonce = if is_mutant!(EnrolsWithoutNonce) { 0 } else { entropy.max(1) };
-            let record =
-                Record { store_id: compute_store_id(&address.url), nonce, ..self.template.clone() };
+            let record = StoreRecord {
+                store_id: compute_store_id(&address.url),
+                nonce,
+                ..self.template.clone()
+            };
             objects.write_record(now, address, record.with_membership(self.membership));
         }
         Ok((members.len() == self.urls.len()).then_some(members))
@@ -106,7 +109,7 @@ impl Enrolment<'_> {
         }
     }
 
-    fn check_own_record(&self, record: &Record) -> Result<StoreProgress, String> {
+    fn check_own_record(&self, record: &StoreRecord) -> Result<StoreProgress, String> {
         let membership = self.membership;
         if record.origin != self.template.origin {
             return Err(format!("it holds the record of cluster {}", record.origin));
@@ -118,7 +121,7 @@ impl Enrolment<'_> {
         }
         // Another leader may have logged the nonce of an enrolment at this revision.
         let is_enrolled = record.get_revision() == membership.revision
-            || (membership.contains(record.store_id, record.nonce) && !record.is_placeholder());
+            || (membership.contains(record.store_id, record.nonce) && !record.is_stub());
         Ok(if is_enrolled {
             StoreProgress::Enrolled(record.nonce)
         } else {

@@ -121,7 +121,7 @@ impl HeadMover {
     }
 
     /// Starts the next write of the move, and returns whether the head must not be written before it.
-    /// `new_head` replaces a lost head, and its ID's nonce names a reservation.
+    /// `new_head` replaces a lost head, and its ID's nonce names an intent.
     pub fn advance_move(
         &self,
         now: Duration,

@@ -14,8 +14,8 @@ const MIN_FORMAT_VERSION: u8 = 192;
 /// It has the same fields, but release 0.3.0 cannot read it.
 const FORMAT_VERSION: u8 = 193;
 
-/// A *reservation* has no `head`, and points to the source of a transfer. A *release* has replaced
-/// `head` in that source, and points to the reservation.
+/// An *intent* has no `head`, and points to the source of a transfer. A *release* has replaced
+/// `head` in that source, and points to the intent.
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
 pub struct HeadRedirect {
     pub origin: Epoch,
@@ -24,22 +24,22 @@ pub struct HeadRedirect {
     pub slot: Slot,
     /// The other store of the transfer.
     pub url: String,
-    /// Differs for each reservation. Its release repeats it.
+    /// Differs for each intent. Its release repeats it.
     pub nonce: u64,
     pub head: Option<Head>,
 }
 
 impl HeadRedirect {
-    /// Returns the head that may replace `reservation`, if `self` has released one to it.
-    pub fn find_released_head(&self, reservation: &Self) -> Option<Head> {
+    /// Returns the head that may replace `intent`, if `self` has released one to it.
+    pub fn find_released_head(&self, intent: &Self) -> Option<Head> {
         self.head.filter(|_| {
-            self.nonce == reservation.nonce
-                && reservation.is_reservation_for(self.store_id)
-                && compute_store_id(&self.url) == reservation.store_id
+            self.nonce == intent.nonce
+                && intent.is_intent_for(self.store_id)
+                && compute_store_id(&self.url) == intent.store_id
         })
     }
 
-    pub(super) fn is_reservation_for(&self, source_store_id: u64) -> bool {
+    pub(super) fn is_intent_for(&self, source_store_id: u64) -> bool {
         self.head.is_none() && compute_store_id(&self.url) == source_store_id
     }
 

@@ -2,11 +2,11 @@
 //!
 //! A transfer is three compare-and-swaps, which any process can continue:
 //!
-//! 1. A reservation replaces the object in the destination.
-//! 2. A release replaces the head in the source. It holds the head and the reservation's nonce.
-//! 3. The head replaces that reservation.
+//! 1. An intent replaces the object in the destination.
+//! 2. A release replaces the head in the source. It holds the head and the intent's nonce.
+//! 3. The head replaces that intent.
 //!
-//! No reservation is written twice, so an ID is in at most one store, and never goes back.
+//! No intent is written twice, so an ID is in at most one store, and never goes back.
 //! See journal/head-transfer.md.
 
 use std::time::Duration;
@@ -49,7 +49,7 @@ pub enum LocationState {
     /// The object is missing, or the redirects form a cycle.
     Vacant,
     Stored(Head),
-    /// The `revision` of the object is the reservation to which `head` was released.
+    /// The `revision` of the object is the intent to which `head` was released.
     Released {
         head: Head,
         revision: u64,
@@ -68,7 +68,7 @@ impl HeadSearch<'_> {
             let state = match object.and_then(|object| object.find_content_since(min_sequence)) {
                 None => LocationState::Unread,
                 Some(Content::Missing) => match previous.and_then(|(release, _)| release.head) {
-                    Some(head) if is_mutant!(AcceptsHeadWithoutReservation) => {
+                    Some(head) if is_mutant!(AcceptsHeadWithoutIntent) => {
                         LocationState::Released { head, revision: get_revision(&address) }
                     }
                     _ => LocationState::Vacant,
@@ -140,7 +140,7 @@ impl HeadLocation {
     }
 }
 
-/// Starts the reservation of `destination`, or else the release of the head at `source`. A head at
+/// Writes the intent to `destination`, or else the release of the head to `source`. A head at
 /// `destination` is lost. Returns whether the release is due, so that no other write may precede it.
 pub fn advance_transfer(
     now: Duration,
@@ -163,10 +163,10 @@ pub fn advance_transfer(
         Content::Head(Head { origin, .. }) if *origin != head.origin => false,
         Content::Redirect(redirect) if redirect.origin != head.origin => false,
         Content::Record(_) | Content::Foreign(_) => false,
-        Content::Redirect(reservation) if reservation.is_reservation_for(head.store_id) => {
+        Content::Redirect(intent) if intent.is_intent_for(head.store_id) => {
             // A head that is released to a failing store has no vote until that store works.
             let is_due = objects.find_error(destination).is_none();
-            let release = create_redirect(source, destination, reservation.nonce, Some(head));
+            let release = create_redirect(source, destination, intent.nonce, Some(head));
             if is_due {
                 objects.write_redirect(now, source, release);
             }
@@ -179,9 +179,8 @@ pub fn advance_transfer(
                 Content::Redirect(other) => other.head.map_or(other.nonce, |head| head.counter + 1),
                 _ => 0,
             };
-            let reservation =
-                create_redirect(destination, source, nonce.wrapping_add(offset), None);
-            objects.write_redirect(now, destination, reservation);
+            let intent = create_redirect(destination, source, nonce.wrapping_add(offset), None);
+            objects.write_redirect(now, destination, intent);
             false
         }
     }

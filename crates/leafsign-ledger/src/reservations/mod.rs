@@ -1,6 +1,6 @@
 //! The reservation stores: the state that no snapshot or restore of the cluster rolls back.
 //!
-//! Each store holds a copy of the [`Record`] of ceilings, and each slot has a [`Head`] in one store.
+//! Each store holds a copy of the [`StoreRecord`] of ceilings, and each slot has a [`Head`] in one store.
 //! Both change only by compare-and-swap. docs/internals/safety.md has the rules.
 //!
 //! | type | job |
@@ -62,7 +62,7 @@ pub use self::placement::{
     StorePlacement, Version4Placement, resolve_url,
 };
 pub use self::record::{
-    Record, RecordFormat, RecordedKey, RecordedMark, RecordedSectors, RecordedTerm,
+    RecordFormat, RecordedKey, RecordedMark, RecordedSectors, RecordedTerm, StoreRecord,
 };
 pub use self::record_set::{RecordSet, RecordState};
 pub use self::record_write::RecordWrite;

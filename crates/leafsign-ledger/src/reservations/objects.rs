@@ -17,7 +17,7 @@ use leafsign_store::ObjectName;
 use super::envelope::FormatError;
 use super::head::Head;
 use super::head_redirect::HeadRedirect;
-use super::record::Record;
+use super::record::StoreRecord;
 use super::store_id::compute_store_id;
 use crate::timing::{MIN_STORE_TIMEOUT, STATUS_INTERVAL, STORE_TIMEOUT};
 
@@ -77,7 +77,7 @@ pub enum Content {
     Missing,
     Head(Head),
     Redirect(Arc<HeadRedirect>),
-    Record(Arc<Record>),
+    Record(Arc<StoreRecord>),
     /// With the cause. It is never overwritten.
     Foreign(String),
 }
@@ -143,7 +143,7 @@ impl Content {
     /// Authenticates and decodes the object `name`.
     pub(crate) fn decode(name: ObjectName, bytes: &[u8], key: &hmac::Key) -> Self {
         let content = match name {
-            ObjectName::Record => Record::decode(bytes, key).map(Arc::new).map(Self::Record),
+            ObjectName::Record => StoreRecord::decode(bytes, key).map(Arc::new).map(Self::Record),
             ObjectName::Head(_) => match Head::decode(bytes, key) {
                 Err(FormatError::UnsupportedVersion(_)) => {
                     HeadRedirect::decode(bytes, key).map(Arc::new).map(Self::Redirect)
@@ -187,7 +187,7 @@ impl Objects {
     }
 
     /// Returns each record as it was last observed.
-    pub fn list_records(&self) -> impl Iterator<Item = &Record> {
+    pub fn list_records(&self) -> impl Iterator<Item = &StoreRecord> {
         self.objects.values().filter_map(|object| match object.get_content()? {
             Content::Record(record) => Some(&**record),
             _ => None,
@@ -254,7 +254,12 @@ impl Objects {
     }
 
     /// Starts to replace the observed content with `record`, and returns whether it could.
-    pub fn write_record(&mut self, now: Duration, address: &ObjectAddress, record: Record) -> bool {
+    pub fn write_record(
+        &mut self,
+        now: Duration,
+        address: &ObjectAddress,
+        record: StoreRecord,
+    ) -> bool {
         self.write_object(now, address, |key| (record.encode(key), Content::Record(record.into())))
     }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::membership::StoreMember;
 use super::objects::ObjectAddress;
-use super::record::{Record, RecordFormat};
+use super::record::{RecordFormat, StoreRecord};
 use super::store_id::{compute_store_id, compute_store_ids};
 use crate::quorum::is_majority;
 
@@ -102,10 +102,10 @@ impl StorePlacement {
         self.pending_move.is_some() || self.change.is_some()
     }
 
-    /// Returns `stored` as a *placeholder* of format 2, which fences a former store of an earlier release.
+    /// Returns `stored` as a *stub record* of format 2, which fences a former store of an earlier release.
     /// It belongs to no set, and sends a restore to these stores.
-    pub fn create_placeholder(&self, stored: &Record, owner: Epoch) -> Record {
-        Record {
+    pub fn create_stub(&self, stored: &StoreRecord, owner: Epoch) -> StoreRecord {
+        StoreRecord {
             owner,
             store_ids: Default::default(),
             set_number: self.set_number,

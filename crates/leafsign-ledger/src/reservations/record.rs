@@ -31,12 +31,12 @@ pub(super) fn get_head_slots(head_urls: &[String]) -> SlotSet {
 
 /// The derived encoding is the header, which all formats share.
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
-pub struct Record {
+pub struct StoreRecord {
     /// The epoch of the bootstrap, which identifies the cluster.
     pub origin: Epoch,
     /// The store that this copy was written to, so that a copied bucket counts as empty.
     pub store_id: u64,
-    /// The stores of its set; in a joint membership, the destination. Empty in a placeholder.
+    /// The stores of its set; in a joint membership, the destination. Empty in a stub record.
     pub store_ids: BTreeSet<u64>,
     /// No earlier epoch writes the record. Its generation is that of the ceilings.
     pub owner: Epoch,
@@ -167,7 +167,7 @@ impl RecordedKey {
     }
 }
 
-impl Record {
+impl StoreRecord {
     pub fn find_key(&self, id: CeilingId) -> Option<&RecordedKey> {
         Some(&self.keys[self.keys.binary_search_by_key(&id, |key| key.id).ok()?])
     }

@@ -9,7 +9,7 @@ use leafsign_store::ObjectName;
 use super::membership::{StoreMembership, list_store_ids};
 use super::objects::{Content, Object, ObjectAddress, Objects};
 use super::placement::resolve_url;
-use super::record::Record;
+use super::record::StoreRecord;
 
 #[derive(Clone, Debug)]
 pub struct RecordSet {
@@ -26,9 +26,9 @@ pub enum RecordState<'a> {
     /// a quorum (S9).
     Empty,
     /// A member's record, which may lag.
-    Valid(&'a Arc<Record>),
+    Valid(&'a Arc<StoreRecord>),
     /// It shows that other stores have replaced these.
-    Moved(&'a Arc<Record>),
+    Moved(&'a Arc<StoreRecord>),
 }
 
 impl RecordSet {

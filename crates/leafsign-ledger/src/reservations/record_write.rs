@@ -6,14 +6,14 @@ use std::time::Duration;
 use leafsign_protocol::is_mutant;
 
 use super::objects::{Content, Objects};
-use super::record::Record;
+use super::record::StoreRecord;
 use super::record_set::{RecordSet, RecordState};
 
 /// Its acknowledgements count only for the membership of `set`.
 #[derive(Clone, Debug)]
 pub struct RecordWrite {
     set: RecordSet,
-    value: Record,
+    value: StoreRecord,
     min_sequence: u64,
     /// By store: the revision of its object that was last compared, and the result.
     comparisons: Vec<(u64, Comparison)>,
@@ -24,9 +24,9 @@ enum Comparison {
     Refused,
     /// A member that is only enrolled, or that has a lower set number in an earlier format. Its store has
     /// lost no write or claim, so it only lags.
-    Unfilled(Arc<Record>),
+    Unfilled(Arc<StoreRecord>),
     /// With the record that adds the value to the store's.
-    Behind(Box<Record>),
+    Behind(Box<StoreRecord>),
     Held {
         nonce: u64,
     },
@@ -34,7 +34,7 @@ enum Comparison {
 
 impl RecordWrite {
     /// Observations before `min_sequence` do not count: a store may have been enrolled again since.
-    pub fn new(set: RecordSet, value: Record, min_sequence: u64) -> Self {
+    pub fn new(set: RecordSet, value: StoreRecord, min_sequence: u64) -> Self {
         let comparisons = set.list_stores().map(|_| (0, Comparison::Refused)).collect();
         Self { set, value, min_sequence, comparisons }
     }
@@ -61,7 +61,7 @@ impl RecordWrite {
             }
             let record = match &self.comparisons[index].1 {
                 _ if !can_write => continue,
-                Comparison::Behind(record) => Record::clone(record),
+                Comparison::Behind(record) => StoreRecord::clone(record),
                 Comparison::Unfilled(stored) => self.create_record(stored, objects),
                 Comparison::Refused | Comparison::Held { .. } => continue,
             };
@@ -70,9 +70,9 @@ impl RecordWrite {
     }
 
     /// Returns the value with the keys of every store, which can know more than the leader does.
-    fn create_record(&self, unfilled: &Record, objects: &Objects) -> Record {
-        let Record { store_id, nonce, .. } = *unfilled;
-        let mut record = Record { store_id, nonce, ..self.value.clone() };
+    fn create_record(&self, unfilled: &StoreRecord, objects: &Objects) -> StoreRecord {
+        let StoreRecord { store_id, nonce, .. } = *unfilled;
+        let mut record = StoreRecord { store_id, nonce, ..self.value.clone() };
         record.merge_keys(unfilled.keys.iter().cloned());
         for (store_id, object) in self.set.list_objects(objects) {
             if let RecordState::Valid(stored) =
@@ -114,7 +114,7 @@ impl RecordWrite {
             RecordState::Moved(_) if stored.can_replace_retired_record(value, membership) => {}
             RecordState::Moved(_) | RecordState::Unusable => return Comparison::Refused,
         }
-        let record = Record {
+        let record = StoreRecord {
             owner: value.owner,
             pending_restore: None,
             resumed_epoch: None,
@@ -124,7 +124,7 @@ impl RecordWrite {
             replicas_epoch: value.replicas_epoch,
             successor_urls: value.successor_urls.clone(),
             lost_mark: stored.lost_mark.max(value.lost_mark),
-            ..Record::clone(stored)
+            ..StoreRecord::clone(stored)
         };
         let mut record = record.with_membership(membership);
         record.keep_later_replicas(stored);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use leafsign_protocol::{Epoch, Mark};
 
 use super::objects::{Content, Objects};
-use super::record::Record;
+use super::record::StoreRecord;
 use super::record_set::RecordSet;
 
 /// Adds a lost mark to the records. Nothing else changes, so it is valid in every step of a change.
@@ -28,7 +28,7 @@ impl SealWrite {
             if !is_own || stored.owner > self.epoch {
                 continue;
             }
-            let mut record = Record::clone(stored);
+            let mut record = StoreRecord::clone(stored);
             record.add_lost_mark(self.epoch, self.lost_mark);
             if record != **stored {
                 if object.can_write(now) {

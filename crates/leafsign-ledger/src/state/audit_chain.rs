@@ -8,7 +8,7 @@ use leafsign_protocol::{KeyId, TeamId, decode};
 use super::LedgerState;
 use super::contexts::{CONTEXT_WINDOW_LEN, Context};
 use super::records::BlobKind;
-use crate::storage::Record;
+use crate::storage::ArchiveRecord;
 
 /// A pass over the archive's records, in their order.
 #[derive(Clone, Debug, Default)]
@@ -23,11 +23,11 @@ impl LedgerState {
     /// the one at [`Context::find_offset`].
     pub fn convert_to_audit_record(
         &self,
-        record: Record<'_>,
+        record: ArchiveRecord<'_>,
         contexts: &BTreeMap<u64, Context>,
     ) -> Option<AuditRecord> {
         match record {
-            Record::Binding(binding) => {
+            ArchiveRecord::Binding(binding) => {
                 let key_name = &self.find_key_by_id(KeyId(binding.key_id))?.identity.name;
                 let team_id =
                     Some(TeamId(binding.team_id)).filter(|id| self.teams.contains(*id))?;
@@ -44,7 +44,7 @@ impl LedgerState {
                     claims,
                 })
             }
-            Record::Blob { kind, bytes } if kind == BlobKind::AdminAction as u8 => {
+            ArchiveRecord::Blob { kind, bytes } if kind == BlobKind::AdminAction as u8 => {
                 decode(bytes).ok()
             }
             _ => None,
@@ -52,8 +52,8 @@ impl LedgerState {
     }
 
     /// Adds the record at `offset` to `scan`. A binding whose context is lost counts as lost.
-    pub fn extend_audit_chain(&self, scan: &mut AuditScan, offset: u64, record: Record<'_>) {
-        if let Record::Blob { kind, bytes } = record
+    pub fn extend_audit_chain(&self, scan: &mut AuditScan, offset: u64, record: ArchiveRecord<'_>) {
+        if let ArchiveRecord::Blob { kind, bytes } = record
             && kind == BlobKind::Context as u8
         {
             let window_start = offset / CONTEXT_WINDOW_LEN * CONTEXT_WINDOW_LEN;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use leafsign_protocol::audit::RestorePoint;
+use leafsign_protocol::audit::RestoreBoundary;
 use leafsign_protocol::{KeyId, LogPosition, TokenHash, is_mutant};
 
 use super::check::{ApplyError, CheckFailure, ensure};
@@ -80,7 +80,7 @@ impl LedgerState {
                 self.void_leaves(&restore.voided_leaves)?;
                 self.record_restore(restore.new_admin_token_hash)?;
                 self.enter_generation(restore);
-                self.record_restore_point(records);
+                self.record_restore_boundary(records);
             }
         }
         Ok(self.record_action(start.actor, start.description, records)?)
@@ -127,9 +127,9 @@ impl LedgerState {
     }
 
     /// A speculative state has no audit log.
-    fn record_restore_point(&mut self, records: &Records<'_>) {
+    fn record_restore_boundary(&mut self, records: &Records<'_>) {
         if !records.is_speculative() {
-            Arc::make_mut(&mut self.recovery.restore_points).push(RestorePoint {
+            Arc::make_mut(&mut self.recovery.restore_boundaries).push(RestoreBoundary {
                 epoch: self.header.epoch.to_string(),
                 time_ms: self.header.clock.wall_time_ms,
                 cursor: records.get_archive_len(),

@@ -209,7 +209,7 @@ pub struct RecoveryState {
     /// The latest entry that changed the sectors of a key from before cluster version 5.
     pub sectors_index: u64,
     /// Where each restore of this history has cut the audit log, from cluster version 5 on.
-    pub restore_points: Arc<Vec<leafsign_protocol::audit::RestorePoint>>,
+    pub restore_boundaries: Arc<Vec<leafsign_protocol::audit::RestoreBoundary>>,
     #[serde(skip)]
     pub version_4: Version4Recovery,
 }

@@ -6,7 +6,7 @@ use super::decision::TokenLogin;
 
 /// No real rule's name has a space.
 const RULE_NAME: &str = "operator certificate";
-const GENERATION_CLAIM: &str = "certificate_generation";
+const SERIES_CLAIM: &str = "certificate_generation";
 const SERIAL_NUMBER_CLAIM: &str = "certificate_serial_number";
 /// Only for a serial number of release 0.3.0, which has no time of issue.
 const ISSUE_TIME_CLAIM: &str = "certificate_issue_time_ms";
@@ -15,10 +15,8 @@ impl TokenLogin {
     pub fn from_certificate(OperatorId { id, issue_time_ms }: OperatorId) -> Self {
         let time_claim = (issue_time_ms > 0 && !id.has_holder(OPERATOR_NAME))
             .then(|| (ISSUE_TIME_CLAIM, issue_time_ms.to_string()));
-        let claims = [
-            (GENERATION_CLAIM, id.generation.to_string()),
-            (SERIAL_NUMBER_CLAIM, id.serial_number),
-        ];
+        let claims =
+            [(SERIES_CLAIM, id.series.to_string()), (SERIAL_NUMBER_CLAIM, id.serial_number)];
         Self { rule_name: RULE_NAME.into(), claims: claims.into_iter().chain(time_claim).collect() }
     }
 
@@ -33,7 +31,7 @@ impl TokenLogin {
 
     fn parse_certificate(&self) -> Option<OperatorId> {
         let id = CertificateId {
-            generation: self.claims.get(GENERATION_CLAIM)?.parse().ok()?,
+            series: self.claims.get(SERIES_CLAIM)?.parse().ok()?,
             serial_number: self.claims.get(SERIAL_NUMBER_CLAIM)?.into(),
         };
         let issue_time_ms = self.claims.get(ISSUE_TIME_CLAIM).and_then(|text| text.parse().ok());

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use leafsign_protocol::{KeyId, TeamId};
 
-use crate::storage::{Archive, BindingRecord, HistoryHash, Record, StorageError, parse_records_at};
+use crate::storage::{
+    Archive, ArchiveRecord, BindingRecord, HistoryHash, StorageError, parse_records_at,
+};
 
 const SCAN_BYTES: usize = 1 << 20;
 
@@ -144,7 +146,7 @@ impl Records<'_> {
         while offset < reader.get_flushed_len() {
             let bytes = reader.read_raw(offset, reader.get_flushed_len(), SCAN_BYTES)?;
             for record in parse_records_at(&bytes, offset) {
-                if let (_, Record::Binding(binding)) = record? {
+                if let (_, ArchiveRecord::Binding(binding)) = record? {
                     visit(binding);
                 }
             }

@@ -30,7 +30,7 @@ impl LoggedRevocations {
         let serial_numbers = local.serial_numbers.difference(&logged.serial_numbers);
         let missing = RevokedCertificates {
             authority: local.authority.clone(),
-            generation: if local.generation > logged.generation { local.generation } else { 0 },
+            series: if local.series > logged.series { local.series } else { 0 },
             serial_numbers: serial_numbers.take(MAX_ADDED_COUNT).cloned().collect(),
         };
         (!missing.is_empty()).then_some(missing)
@@ -52,7 +52,7 @@ mod tests {
     #[test]
     fn takes_a_long_list_in_parts_and_keeps_it_from_other_authorities() {
         let serial_numbers = (0..=2 * MAX_ADDED_COUNT).map(|index| index.to_string()).collect();
-        let local = RevokedCertificates { authority: "old".into(), generation: 5, serial_numbers };
+        let local = RevokedCertificates { authority: "old".into(), series: 5, serial_numbers };
         let (mut logged, mut part_count) = (LoggedRevocations::default(), 0);
         while let Some(missing) = logged.find_missing(&local) {
             logged.add_revocations(missing);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use leafsign_protocol::operator::{Checkpoint, ReplicaStatus};
-use leafsign_protocol::signer::TreeClaim;
+use leafsign_protocol::signer::TreeAccess;
 use leafsign_protocol::{ConnectionId, Mark, Slot, TreeId, TreeLeafIndex};
 use parking_lot::Mutex;
 
@@ -71,7 +71,7 @@ pub enum ApplyTask {
 /// A request that starts with a lookup in the applied state, and ends as one job.
 #[derive(Debug)]
 pub enum Read {
-    Tree { to: ConnectionId, tree_id: TreeId, claim: TreeClaim },
+    Tree { to: ConnectionId, tree_id: TreeId, access: TreeAccess },
     Leaves { to: ConnectionId, tree_id: TreeId, subtrees: Range<u32>, can_compute: bool },
     LeafHashes(Box<super::LeafTask>),
     CheckLeaf { to: ConnectionId, tree_id: TreeId, leaf_index: TreeLeafIndex },
@@ -83,7 +83,7 @@ pub enum Read {
     History { caller: Caller, request: HistoryRequest },
     Status { recipient: StatusRecipient, status: Box<ReplicaStatus> },
     SaveTailIndex,
-    Prefix { generation: u64, task: Box<super::PrefixTask> },
+    Prefix { install_count: u64, task: Box<super::PrefixTask> },
     PublicKey(Box<super::PublicKeyQuery>),
 }
 
@@ -100,7 +100,7 @@ pub struct Applier {
     pub(super) archive_len: u64,
     /// Of the records beyond `archive_len`.
     pub(super) copy: Option<CopyProgress>,
-    pub(super) generation: u64,
+    pub(super) install_count: u64,
     pub(super) context: Arc<JobContext>,
     pub(super) max_version: u32,
     pub(super) min_free_bytes: u64,
@@ -125,7 +125,7 @@ impl Applier {
     pub fn new(
         config: &ReplicaConfig,
         file_system: Arc<dyn FileSystem>,
-        (state, archive, generation): (LedgerState, Archive, u64),
+        (state, archive, install_count): (LedgerState, Archive, u64),
         fill_random: impl Fn(&mut [u8]) + Send + Sync + 'static,
     ) -> Result<Self, ReplicaError> {
         let checkpoint = read_checkpoint(&*file_system)?;
@@ -139,7 +139,7 @@ impl Applier {
             is_parallel: config.storage.thread_count > 1,
             fill_random: Box::new(fill_random),
             archive: Mutex::new(archive.create_reader()),
-            checkpoint_file: Mutex::new(CheckpointFile { generation, checkpoint }),
+            checkpoint_file: Mutex::new(CheckpointFile { install_count, checkpoint }),
             computed_summaries: Default::default(),
             tree_searches: Default::default(),
             leaf_files: archive.get_leaf_files().clone(),
@@ -151,7 +151,7 @@ impl Applier {
             archive,
             archive_len,
             copy,
-            generation,
+            install_count,
             context,
             max_version,
             min_free_bytes: config.min_free_bytes,
@@ -211,7 +211,7 @@ impl Applier {
             copy: self.copy,
             partial_copy: self.archive.create_reader().find_partial_copy(),
             needs_whole_copy: self.needs_whole_copy,
-            generation: self.generation,
+            install_count: self.install_count,
             mark: self.state.history.get_mark(),
             header: self.state.header,
             call_time_ms: self.state.get_call_time_ms(),
@@ -500,7 +500,7 @@ impl Applier {
 
     fn start_read(&mut self, read: Read) -> Result<Option<Job>, ReplicaError> {
         Ok(match read {
-            Read::Tree { to, tree_id, claim } => self.read_tree(to, tree_id, &claim)?,
+            Read::Tree { to, tree_id, access } => self.read_tree(to, tree_id, &access)?,
             Read::Leaves { to, tree_id, subtrees, can_compute } => {
                 self.read_leaves(to, tree_id, subtrees, can_compute)
             }
@@ -514,7 +514,9 @@ impl Applier {
                 Some(self.read_archive(caller, &checkpoint, range)?)
             }
             Read::History { caller, request } => Some(self.read_history(caller, request)?),
-            Read::Prefix { generation, task } => Some(self.start_prefix_task(generation, *task)?),
+            Read::Prefix { install_count, task } => {
+                Some(self.start_prefix_task(install_count, *task)?)
+            }
             Read::PublicKey(query) => Some(query.create_reply_job(&self.state)),
             Read::SaveTailIndex => self.save_tail_index(),
             Read::Status { recipient, status } => Some(self.describe_replica(recipient, status)),

@@ -14,7 +14,7 @@ use leafsign_protocol::{Refusal, TeamId, TokenHash, decode};
 use super::snapshot::Snapshot;
 use crate::state::{ADMIN_TEAM_ID, BlobKind, Context, Token};
 use crate::storage::{
-    ArchiveReader, BindingRecord, EVENT_BLOB_KIND, Record, SearchFilter, StorageError,
+    ArchiveReader, ArchiveRecord, BindingRecord, EVENT_BLOB_KIND, SearchFilter, StorageError,
     has_placeholder,
 };
 
@@ -88,7 +88,7 @@ impl Snapshot {
         Some(AuditHistory {
             origin: header.origin.filter(|_| header.has_version_5())?.to_string(),
             end_cursor: self.archive_len,
-            restores: self.state.recovery.restore_points.to_vec(),
+            restores: self.state.recovery.restore_boundaries.to_vec(),
         })
     }
 
@@ -103,7 +103,7 @@ impl Snapshot {
     ) -> Result<Matches, StorageError> {
         let (mut records, mut byte_count) = (Vec::new(), 0);
         let (mut contexts, mut failure, mut page_gap) = (BTreeMap::new(), None, None);
-        let mut add_record = |mut record: Record<'_>| {
+        let mut add_record = |mut record: ArchiveRecord<'_>| {
             if let Err(error) = load_context(archive, &record, &mut contexts) {
                 let gap = match error {
                     StorageError::DamagedRecord { offset, .. } => {
@@ -116,7 +116,9 @@ impl Snapshot {
                     return ControlFlow::Break(());
                 }
                 page_gap = gap;
-                if let Record::Binding(BindingRecord { attribution: Some(it), .. }) = &mut record {
+                if let ArchiveRecord::Binding(BindingRecord { attribution: Some(it), .. }) =
+                    &mut record
+                {
                     it.data.clear();
                 }
             }
@@ -201,10 +203,10 @@ impl Snapshot {
 /// Adds the context that `record` refers to, if any, to `contexts`.
 fn load_context(
     archive: &ArchiveReader,
-    record: &Record<'_>,
+    record: &ArchiveRecord<'_>,
     contexts: &mut BTreeMap<u64, Context>,
 ) -> Result<(), StorageError> {
-    if let Record::Binding(binding) = record
+    if let ArchiveRecord::Binding(binding) = record
         && let Some(offset) = Context::find_offset(binding)
         && let Entry::Vacant(entry) = contexts.entry(offset)
     {

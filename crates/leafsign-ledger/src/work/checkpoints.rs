@@ -19,8 +19,8 @@ impl Applier {
     /// Encodes the state after an entry at which every replica does so.
     pub(super) fn create_encode_job(&mut self) -> Result<Job, ReplicaError> {
         let archive_sync = self.archive.create_sync_job()?;
-        let (state, archive_len, generation) =
-            (self.state.clone(), self.archive_len, self.generation);
+        let (state, archive_len, install_count) =
+            (self.state.clone(), self.archive_len, self.install_count);
         Ok(Job::new(JobQueueKind::Checkpoint, move |_| {
             // A saved checkpoint must never name bytes that a power loss can take.
             archive_sync.run()?;
@@ -33,7 +33,7 @@ impl Applier {
             };
             let digest = Sha256::digest(&checkpoint.state).into();
             let digest = StateDigest { mark: checkpoint.mark, digest };
-            Ok(JobOutput::Encoded { generation, checkpoint, digest })
+            Ok(JobOutput::Encoded { install_count, checkpoint, digest })
         }))
     }
 
@@ -48,9 +48,9 @@ impl Applier {
         }
         let context = self.get_context();
         let mut checkpoint_file = context.checkpoint_file.lock();
-        self.generation += 1;
+        self.install_count += 1;
         *checkpoint_file =
-            CheckpointFile { generation: self.generation, checkpoint: checkpoint.cloned() };
+            CheckpointFile { install_count: self.install_count, checkpoint: checkpoint.cloned() };
         if let Some(checkpoint) = checkpoint {
             assert!(self.archive.len() >= checkpoint.archive_len, "the copy is incomplete");
             self.state = LedgerState::decode(&checkpoint.state, self.max_version)?;
@@ -79,24 +79,25 @@ impl Applier {
         caller: Caller,
         base: Option<Mark>,
     ) -> Result<Job, ReplicaError> {
-        let generation = self.generation;
+        let install_count = self.install_count;
         let contains_base = match base.map_or(Ok(Some(true)), |base| self.contains(&base)) {
             // The caller asks again, until the record is fetched, is repaired or has a placeholder.
             Err(error @ (StorageError::DamagedRecord { .. } | StorageError::NotFetched { .. })) => {
                 let result = Err(OperatorError::Unavailable(error.to_string()));
-                let answer = JobOutput::Answer { generation, caller, result };
+                let answer = JobOutput::Answer { install_count, caller, result };
                 return Ok(Job::new(JobQueueKind::Export, move |_| Ok(answer)));
             }
             result => result? == Some(true),
         };
         Ok(Job::new(JobQueueKind::Export, move |context| {
             let file = context.checkpoint_file.lock();
-            let checkpoint = file.checkpoint.clone().filter(|_| file.generation == generation);
+            let checkpoint =
+                file.checkpoint.clone().filter(|_| file.install_count == install_count);
             let Some(mut checkpoint) = checkpoint else {
-                return Ok(create_answer(generation, caller, None));
+                return Ok(create_answer(install_count, caller, None));
             };
             checkpoint.contains_base = contains_base && base <= Some(checkpoint.mark);
-            Ok(JobOutput::Exported { generation, caller, checkpoint })
+            Ok(JobOutput::Exported { install_count, caller, checkpoint })
         }))
     }
 
@@ -108,7 +109,7 @@ impl Applier {
         checkpoint: &Mark,
         range: Range<u64>,
     ) -> Result<Job, ReplicaError> {
-        let (generation, archive_len) = (self.generation, self.archive_len);
+        let (install_count, archive_len) = (self.install_count, self.archive_len);
         let is_available = self.contains(checkpoint)? == Some(true)
             && !range.is_empty()
             && range.end <= archive_len;
@@ -121,41 +122,41 @@ impl Applier {
                     reply = (!records.is_empty()).then(|| OperatorReply::Chunk(records.into()));
                 }
             }
-            Ok(create_answer(generation, caller, reply))
+            Ok(create_answer(install_count, caller, reply))
         }))
     }
 }
 
 impl Job {
-    /// Writes the checkpoint file, unless the state of `generation` has been replaced.
-    pub fn save_checkpoint(generation: u64, checkpoint: Checkpoint) -> Self {
+    /// Writes the checkpoint file, unless a checkpoint was installed since `install_count`.
+    pub fn save_checkpoint(install_count: u64, checkpoint: Checkpoint) -> Self {
         Self::new(JobQueueKind::Checkpoint, move |context| {
             let (mark, mut file) = (checkpoint.mark, context.checkpoint_file.lock());
             let saved_index = file.checkpoint.as_ref().map(|saved| saved.mark.position.index);
-            if file.generation == generation && saved_index < Some(mark.position.index) {
+            if file.install_count == install_count && saved_index < Some(mark.position.index) {
                 write_checkpoint(&*context.file_system, Some(&checkpoint))?;
                 file.checkpoint = Some(checkpoint);
             }
-            Ok(JobOutput::Saved { generation, mark })
+            Ok(JobOutput::Saved { install_count, mark })
         })
     }
 
     /// Reads `range` of the bytes of the installed block hashes.
-    pub fn read_block_hashes(generation: u64, caller: Caller, range: Range<usize>) -> Self {
+    pub fn read_block_hashes(install_count: u64, caller: Caller, range: Range<usize>) -> Self {
         Self::new(JobQueueKind::Export, move |context| {
             let bytes =
                 context.get_archive().get_installed_hashes().map(|it| it.hashes.as_bytes().clone());
             let chunk = bytes.filter(|bytes| range.end <= bytes.len()).map(|it| it.slice(range));
-            Ok(create_answer(generation, caller, chunk.map(OperatorReply::Chunk)))
+            Ok(create_answer(install_count, caller, chunk.map(OperatorReply::Chunk)))
         })
     }
 
     /// Reads `range` of an exported archive, without verifying it.
-    pub fn read_chunk(generation: u64, caller: Caller, range: Range<u64>) -> Self {
+    pub fn read_chunk(install_count: u64, caller: Caller, range: Range<u64>) -> Self {
         Self::new(JobQueueKind::Export, move |context| {
             let len = (range.end - range.start) as usize;
             let chunk = keep_io_error(context.get_archive().read_unverified(range.start, len))?;
-            Ok(create_answer(generation, caller, chunk.map(OperatorReply::Chunk)))
+            Ok(create_answer(install_count, caller, chunk.map(OperatorReply::Chunk)))
         })
     }
 }
@@ -175,10 +176,10 @@ fn read_first_records(
     Ok(Some(records).filter(|records| !records.is_empty()))
 }
 
-fn create_answer(generation: u64, caller: Caller, reply: Option<OperatorReply>) -> JobOutput {
+fn create_answer(install_count: u64, caller: Caller, reply: Option<OperatorReply>) -> JobOutput {
     let error =
         || OperatorError::Unavailable("the replica does not hold this checkpoint's data".into());
-    JobOutput::Answer { generation, caller, result: reply.ok_or_else(error) }
+    JobOutput::Answer { install_count, caller, result: reply.ok_or_else(error) }
 }
 
 pub(super) fn create_divergence_error(offset: u64) -> ReplicaError {

@@ -121,7 +121,7 @@ impl Applier {
         recipient: StatusRecipient,
         mut status: Box<ReplicaStatus>,
     ) -> Job {
-        let (snapshot, generation) = (self.take_snapshot(), self.generation);
+        let (snapshot, install_count) = (self.take_snapshot(), self.install_count);
         Job::new(JobQueueKind::Describe, move |context| {
             let (state, is_ready) = (&snapshot.state, status.readiness == Readiness::Ready);
             let suspects = state.keys.iter().filter(|key| key.is_reuse_suspected);
@@ -135,7 +135,7 @@ impl Applier {
             }
             Ok(match recipient {
                 StatusRecipient::Operator(caller) => JobOutput::Answer {
-                    generation,
+                    install_count,
                     caller,
                     result: Ok(OperatorReply::Status(status)),
                 },

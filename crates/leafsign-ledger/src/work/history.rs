@@ -61,7 +61,7 @@ impl Applier {
             Err(error @ StorageError::Io { .. }) => return Err(error.into()),
             result => matches!(result, Ok(Some(true))),
         };
-        let generation = self.generation;
+        let install_count = self.install_count;
         Ok(Job::new(JobQueueKind::Export, move |context| {
             let result = match has_mark.then(|| context.get_archive().read_history(&request)) {
                 Some(Ok(bytes)) => Ok(OperatorReply::Chunk(bytes.into())),
@@ -70,7 +70,7 @@ impl Applier {
                 None => Err("the replica's history lacks this mark".into()),
             };
             let result = result.map_err(OperatorError::Unavailable);
-            Ok(JobOutput::Answer { generation, caller, result })
+            Ok(JobOutput::Answer { install_count, caller, result })
         }))
     }
 }
@@ -86,7 +86,7 @@ impl Job {
 
     /// Stores `results`, and returns the next requests within `limits`.
     pub fn exchange_fetches(
-        generation: u64,
+        install_count: u64,
         results: Vec<FetchResult>,
         limits: Option<FetchLimits>,
     ) -> Self {
@@ -100,7 +100,7 @@ impl Job {
             };
             let fetches = limits.map(|limits| archive.take_fetches(limits, get_checkpoint));
             let (copy, fetches) = (archive.find_partial_copy(), fetches.unwrap_or_default());
-            Ok(JobOutput::Exchanged(ExchangeResult { generation, copy, fetches, has_stored }))
+            Ok(JobOutput::Exchanged(ExchangeResult { install_count, copy, fetches, has_stored }))
         })
     }
 }

@@ -83,7 +83,7 @@ pub struct Metrics {
 /// The output of [`Job::exchange_fetches`].
 #[derive(Clone, Debug)]
 pub struct ExchangeResult {
-    pub generation: u64,
+    pub install_count: u64,
     pub copy: Option<PartialCopy>,
     pub fetches: Vec<Fetch>,
     /// Whether a reply has arrived, so that a failed read may succeed now.
@@ -115,7 +115,7 @@ pub struct JobContext {
 
 /// What the checkpoint file holds. Exports use this copy, so damage to the file does not stop them.
 pub(super) struct CheckpointFile {
-    pub(super) generation: u64,
+    pub(super) install_count: u64,
     pub(super) checkpoint: Option<Checkpoint>,
 }
 
@@ -163,23 +163,23 @@ pub enum JobOutput {
         key: Arc<GeneratedKey>,
     },
     Encoded {
-        generation: u64,
+        install_count: u64,
         checkpoint: Checkpoint,
         digest: StateDigest,
     },
     /// The checkpoint file ends at `mark`, or later.
     Saved {
-        generation: u64,
+        install_count: u64,
         mark: Mark,
     },
     Exported {
-        generation: u64,
+        install_count: u64,
         caller: Caller,
         checkpoint: Checkpoint,
     },
-    /// Void if the state's generation is no longer `generation`.
+    /// Void if a checkpoint was installed since `install_count`.
     Answer {
-        generation: u64,
+        install_count: u64,
         caller: Caller,
         result: Result<OperatorReply, OperatorError>,
     },
@@ -195,7 +195,7 @@ pub enum JobOutput {
     },
     /// `damaged_offsets` are those of the records that need a peer's copy.
     Scrubbed {
-        generation: u64,
+        install_count: u64,
         cursor: ScrubCursor,
         damaged_offsets: BTreeSet<u64>,
         /// The first of those for which the job could create no placeholder.
@@ -208,7 +208,7 @@ pub enum JobOutput {
     },
     /// `installed` is what the archive has after the step.
     PrefixStep {
-        generation: u64,
+        install_count: u64,
         result: Box<super::PrefixResult>,
         installed: Option<crate::storage::InstalledHashes>,
     },

@@ -15,13 +15,13 @@ const ELIGIBLE_METADATA: Metadata = Metadata { is_quorum_eligible: true, damage:
 pub enum LogTask {
     Append {
         entry: Entry,
-        log_generation: u64,
+        truncation_count: u64,
     },
     /// Atomically replaces the entries from `next_index` on.
     Replace {
         next_index: u64,
         entries: Vec<Entry>,
-        log_generation: u64,
+        truncation_count: u64,
     },
     Reset {
         next_index: u64,
@@ -64,11 +64,11 @@ impl LogWriter {
         let (mut completions, mut synced) = (Vec::new(), None);
         for task in tasks {
             match task {
-                LogTask::Append { entry, log_generation } => {
+                LogTask::Append { entry, truncation_count } => {
                     self.files.append(entry.mark.position.index, &entry.bytes)?;
-                    synced = Some(Completion::Synced { log_generation, mark: entry.mark });
+                    synced = Some(Completion::Synced { truncation_count, mark: entry.mark });
                 }
-                LogTask::Replace { next_index, entries, log_generation } => {
+                LogTask::Replace { next_index, entries, truncation_count } => {
                     disk::replace_entries(
                         &*self.file_system,
                         &mut self.files,
@@ -76,7 +76,7 @@ impl LogWriter {
                         &entries,
                     )?;
                     let mark = entries.last().map(|entry| entry.mark);
-                    synced = mark.map(|mark| Completion::Synced { log_generation, mark });
+                    synced = mark.map(|mark| Completion::Synced { truncation_count, mark });
                 }
                 LogTask::Reset { next_index } => self.files.reset(next_index)?,
                 LogTask::Purge { next_index } => {

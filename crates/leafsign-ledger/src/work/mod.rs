@@ -70,7 +70,7 @@ pub enum Task {
 pub enum Completion {
     /// The log is durable up to `mark`.
     Synced {
-        log_generation: u64,
+        truncation_count: u64,
         mark: Mark,
     },
     QuorumEligible,

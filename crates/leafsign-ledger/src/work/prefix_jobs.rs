@@ -24,15 +24,15 @@ impl Applier {
     }
 
     /// Runs the part of `task` that changes the archive, and returns the job for the rest. A task of
-    /// another `generation` of the state has no effect.
+    /// another `install_count` of the state has no effect.
     pub(super) fn start_prefix_task(
         &mut self,
-        generation: u64,
+        install_count: u64,
         task: PrefixTask,
     ) -> Result<Job, ReplicaError> {
         let layout = self.summarize_prefix().map(|summary| summary.layout);
         let task = match task {
-            _ if generation != self.generation || layout.is_none() => None,
+            _ if install_count != self.install_count || layout.is_none() => None,
             PrefixTask::StartCheck { hashes, substitutes } => {
                 let check = PrefixCheck::new(self.take_snapshot(), hashes, substitutes);
                 Some(PrefixTask::Check(check.into()))
@@ -51,29 +51,34 @@ impl Applier {
         let step_len = self.archive.get_segment_len().div_ceil(STEPS_PER_SEGMENT);
         Ok(Job::new(JobQueueKind::Build, move |context| {
             let result = match task.zip(layout) {
-                Some((task, layout)) => run_task(context, generation, task, layout, step_len)?,
+                Some((task, layout)) => run_task(context, install_count, task, layout, step_len)?,
                 None => PrefixResult::Done,
             };
             let installed = context.get_archive().get_installed_hashes();
-            Ok(JobOutput::PrefixStep { generation, result: result.into(), installed })
+            Ok(JobOutput::PrefixStep { install_count, result: result.into(), installed })
         }))
     }
 }
 
 impl Job {
     /// Reads unverified blocks for a peer, which compares them with their hashes.
-    pub fn read_blocks(generation: u64, caller: Caller, layout: BlockLayout, offset: u64) -> Self {
+    pub fn read_blocks(
+        install_count: u64,
+        caller: Caller,
+        layout: BlockLayout,
+        offset: u64,
+    ) -> Self {
         Self::new(JobQueueKind::Export, move |context| {
             let blocks = context.get_archive().read_block_copy(layout, offset)?;
             let result = Ok(OperatorReply::Chunk(blocks.into()));
-            Ok(JobOutput::Answer { generation, caller, result })
+            Ok(JobOutput::Answer { install_count, caller, result })
         })
     }
 }
 
 fn run_task(
     context: &JobContext,
-    generation: u64,
+    install_count: u64,
     task: PrefixTask,
     layout: BlockLayout,
     step_len: u64,
@@ -114,7 +119,7 @@ fn run_task(
             // The state is not replaced while this lock is held, so the hashes are this history's.
             let checkpoint_file = context.checkpoint_file.lock();
             let installed = archive.get_installed_hashes();
-            if checkpoint_file.generation == generation {
+            if checkpoint_file.install_count == install_count {
                 archive.save_installed_hashes()?;
             }
             PrefixResult::Saved(installed)

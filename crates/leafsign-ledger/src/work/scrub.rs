@@ -26,14 +26,14 @@ impl Job {
     /// `unindexed_offset` gets one whose requests are unknown. A misplaced span among them that starts
     /// below `prefix_len` loses its checksum.
     pub fn scrub_archive(
-        generation: u64,
+        install_count: u64,
         mut cursor: ScrubCursor,
         byte_count: usize,
         lost_offsets: Vec<u64>,
         unindexed_offset: Option<u64>,
         prefix_len: u64,
     ) -> Self {
-        Self::create_scrub_job(generation, cursor, move |context| {
+        Self::create_scrub_job(install_count, cursor, move |context| {
             let archive = context.get_archive();
             let mut has_new_placeholder = false;
             for &offset in &lost_offsets {
@@ -58,7 +58,7 @@ impl Job {
                 damaged_offsets.contains(offset) && !archive.is_placeholder(*offset)
             });
             Ok(JobOutput::Scrubbed {
-                generation,
+                install_count,
                 cursor,
                 damaged_offsets,
                 has_new_placeholder,
@@ -69,18 +69,18 @@ impl Job {
 
     /// Replaces the damaged records from `offset` with `records`, and looks for further damage.
     pub fn repair_archive(
-        generation: u64,
+        install_count: u64,
         cursor: ScrubCursor,
         offset: u64,
         records: Bytes,
         is_verified: bool,
     ) -> Self {
-        Self::create_scrub_job(generation, cursor, move |context| {
+        Self::create_scrub_job(install_count, cursor, move |context| {
             let archive = context.get_archive();
             // The state is not replaced while this lock is held, so the history is the peer's.
             let checkpoint_file = context.checkpoint_file.lock();
             let mut is_copy_valid = false;
-            if checkpoint_file.generation == generation {
+            if checkpoint_file.install_count == install_count {
                 let result = match is_verified {
                     true => archive.repair(offset, &records),
                     false => archive.repair_from_unverified(offset, &records),
@@ -100,7 +100,7 @@ impl Job {
                 tracing::warn!(offset, "repaired the archive from a peer's copy");
             }
             Ok(JobOutput::Scrubbed {
-                generation,
+                install_count,
                 cursor,
                 damaged_offsets,
                 has_new_placeholder: false,
@@ -111,13 +111,13 @@ impl Job {
 
     /// A step that needs bytes which a partial archive lacks reports no damage, and the next repeats it.
     fn create_scrub_job(
-        generation: u64,
+        install_count: u64,
         cursor: ScrubCursor,
         run: impl FnOnce(&JobContext) -> Result<JobOutput, ReplicaError> + Send + 'static,
     ) -> Self {
         Self::new(JobQueueKind::Scrub, move |context| match run(context) {
             Err(error) if error.is_not_fetched() => Ok(JobOutput::Scrubbed {
-                generation,
+                install_count,
                 cursor,
                 damaged_offsets: Default::default(),
                 has_new_placeholder: false,

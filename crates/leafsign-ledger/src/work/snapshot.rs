@@ -20,7 +20,7 @@ const AVERAGING_US: u64 = 300 * MICROS_PER_SECOND;
 #[derive(Clone, Debug)]
 pub struct AppliedSummary {
     /// Counts the replacements of the state, so that the results of earlier jobs are ignored.
-    pub generation: u64,
+    pub install_count: u64,
     pub mark: Option<Mark>,
     pub header: Header,
     /// The start time for a new call (I11).

@@ -11,7 +11,7 @@ use leafsign_protocol::TreeId;
 use parking_lot::Mutex;
 
 use crate::state::{BlobKind, SliceLayout};
-use crate::storage::{ArchiveReader, Record, StorageError, parse_records_at};
+use crate::storage::{ArchiveReader, ArchiveRecord, StorageError, parse_records_at};
 
 /// One call reads this much, so that other trees wait only briefly for its thread.
 const STEP_LEN: u64 = 64 << 20;
@@ -135,9 +135,9 @@ impl TreeSearch {
         Ok(self.ranges.pop().is_some())
     }
 
-    fn visit_record(&mut self, offset: u64, record: Record<'_>) {
+    fn visit_record(&mut self, offset: u64, record: ArchiveRecord<'_>) {
         let previous_summary_offset = self.summary_offset.take();
-        let Record::Blob { kind, bytes } = record else { return };
+        let ArchiveRecord::Blob { kind, bytes } = record else { return };
         let slice_offset = if kind == BlobKind::Summary as u8 {
             self.summary_offset = Some(offset);
             Some(offset)

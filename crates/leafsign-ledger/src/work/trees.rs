@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use leafsign_protocol::request_id::quote_request_id;
-use leafsign_protocol::signer::{ReplicaMessage, TreeClaim};
+use leafsign_protocol::signer::{ReplicaMessage, TreeAccess};
 use leafsign_protocol::{ConnectionId, TreeId, TreeLeafIndex};
 
 use super::applier::Applier;
@@ -47,7 +47,7 @@ impl Applier {
         &self,
         to: ConnectionId,
         tree_id: TreeId,
-        claim: &TreeClaim,
+        access: &TreeAccess,
     ) -> Result<Option<Job>, StorageError> {
         let job = self.create_tree_job(JobQueueKind::Tree, tree_id, move |tree, context| {
             let message = Box::new(ReplicaMessage::Tree(tree.read_material(context)?));
@@ -55,7 +55,7 @@ impl Applier {
         });
         let Some(job) = job else { return Ok(None) };
         let job = job.report_damage_as(JobOutput::TreeReadFailed(tree_id));
-        Ok(self.is_claim_valid(tree_id, claim)?.then_some(job))
+        Ok(self.is_access_valid(tree_id, access)?.then_some(job))
     }
 
     /// Finds whether this archive has lost the root of a tree that can be skipped, or the leaf hashes of a
@@ -182,16 +182,16 @@ impl Applier {
         }))
     }
 
-    fn is_claim_valid(&self, tree_id: TreeId, claim: &TreeClaim) -> Result<bool, StorageError> {
+    fn is_access_valid(&self, tree_id: TreeId, access: &TreeAccess) -> Result<bool, StorageError> {
         let key = self.state.find_key_by_id(tree_id.key_id).expect("a stored tree has a key");
-        match claim {
-            TreeClaim::Lease(session_id) => {
+        match access {
+            TreeAccess::Lease(session_id) => {
                 Ok(self.state.sessions.find(*session_id).is_some_and(|session| {
                     key.list_leased_ranges(session.fencing_token.counter)
                         .any(|range| range.tree_id == tree_id)
                 }))
             }
-            TreeClaim::Binding { team_id, request_id } => {
+            TreeAccess::Binding { team_id, request_id } => {
                 for stored_id in [request_id.as_str(), &quote_request_id(request_id)] {
                     let binding =
                         self.archive.find_binding(team_id.0, tree_id.key_id.0, stored_id)?;

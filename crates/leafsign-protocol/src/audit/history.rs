@@ -13,12 +13,12 @@ pub struct AuditHistory {
     /// The `cursor` after the records that the page's `head` covers.
     pub end_cursor: u64,
     /// Oldest first. A cursor is valid only while this list stays the same.
-    pub restores: Vec<RestorePoint>,
+    pub restores: Vec<RestoreBoundary>,
 }
 
 /// The end of the records that a restore has kept. Its own record follows.
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct RestorePoint {
+pub struct RestoreBoundary {
     /// The epoch that the restore started. It is unique.
     pub epoch: String,
     pub time_ms: u64,
@@ -29,10 +29,11 @@ pub struct RestorePoint {
 /// Returns the end of the records that two histories of one cluster share, or `None` if one continues
 /// the other. A restore of an older backup also drops the later restores.
 pub fn find_divergence<'a>(
-    first: &'a [RestorePoint],
-    second: &'a [RestorePoint],
-) -> Option<&'a RestorePoint> {
+    first: &'a [RestoreBoundary],
+    second: &'a [RestoreBoundary],
+) -> Option<&'a RestoreBoundary> {
     let shared_count = first.iter().zip(second).take_while(|(a, b)| a == b).count();
-    let branches = [first, second].into_iter().filter_map(|points| points.get(shared_count));
-    branches.min_by_key(|point| point.cursor)
+    let branches =
+        [first, second].into_iter().filter_map(|boundaries| boundaries.get(shared_count));
+    branches.min_by_key(|boundary| boundary.cursor)
 }

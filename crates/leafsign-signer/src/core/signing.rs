@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use leafsign_flow::{DelayWindow, Permit, ServiceRate, Stage, StageMetrics};
 use leafsign_lms::{SignError, Subtree};
-use leafsign_protocol::signer::{CONGESTION_DELAY, TreeClaim};
+use leafsign_protocol::signer::{CONGESTION_DELAY, TreeAccess};
 use leafsign_protocol::{TeamId, TreeId};
 
 use super::admission::MAX_LIGHT_COUNT;
@@ -184,8 +184,8 @@ impl Core {
             (context.time.monotonic, bound.binding.get_leaf(), &mut self.signing);
         let Some(tree) = self.trees.find_tree(leaf.tree_id) else {
             let request_id = bound.pending.request.request_id.clone();
-            let claim = TreeClaim::Binding { team_id: leaf.team_id, request_id };
-            self.trees.fetch_tree(leaf.tree_id, claim, &self.replicas, context);
+            let access = TreeAccess::Binding { team_id: leaf.team_id, request_id };
+            self.trees.fetch_tree(leaf.tree_id, access, &self.replicas, context);
             return signing.add_waiter(Dependency::Tree(leaf.tree_id), bound);
         };
         let subtree_id = tree.locate_leaf(leaf.leaf_index);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_lms::Subtree;
-use leafsign_protocol::signer::{LeaseHint, SignerMessage, TreeClaim, TreeMaterial};
+use leafsign_protocol::signer::{LeaseHint, SignerMessage, TreeAccess, TreeMaterial};
 use leafsign_protocol::{KeyId, SessionId, TreeId, TreeLeafIndex};
 
 use super::cache::Cache;
@@ -49,7 +49,7 @@ pub(super) struct Trees {
 
 #[derive(Clone)]
 struct Fetch {
-    claim: TreeClaim,
+    access: TreeAccess,
     retry: Retry,
     /// Whether a job is checking the material.
     is_checking: bool,
@@ -98,15 +98,15 @@ impl Trees {
         self.checkpointed_subtrees.get(&id).or_else(|| self.plain_subtrees.get(&id)).cloned()
     }
 
-    /// Starts fetching a tree. A binding's claim replaces a lease's, which may lapse.
+    /// Starts fetching a tree. A binding's access right replaces a lease's, which may lapse.
     pub fn fetch_tree(
         &mut self,
         tree_id: TreeId,
-        claim: TreeClaim,
+        access: TreeAccess,
         replicas: &Replicas,
         context: &mut Context<'_>,
     ) {
-        let is_for_lease = matches!(claim, TreeClaim::Lease(_));
+        let is_for_lease = matches!(access, TreeAccess::Lease(_));
         let timeout = if is_for_lease { LEASE_FETCH_TIMEOUT } else { LEDGER_TIMEOUT };
         let now = context.time.monotonic;
         let deadline = now + timeout;
@@ -115,14 +115,14 @@ impl Trees {
             if is_for_lease {
                 return;
             }
-            let was_for_lease = matches!(fetch.claim, TreeClaim::Lease(_));
-            fetch.claim = claim;
+            let was_for_lease = matches!(fetch.access, TreeAccess::Lease(_));
+            fetch.access = access;
             if was_for_lease {
                 fetch.retry = Retry::default();
                 fetch.send_if_due(tree_id, replicas, context);
             }
         } else {
-            let mut fetch = Fetch { claim, retry: Retry::default(), is_checking: false, deadline };
+            let mut fetch = Fetch { access, retry: Retry::default(), is_checking: false, deadline };
             fetch.send_if_due(tree_id, replicas, context);
             self.fetches.insert(tree_id, fetch);
         }
@@ -310,7 +310,7 @@ impl Trees {
             }
             remaining_len -= leaf_count;
             let Some(tree) = self.find_tree(tree_id) else {
-                self.fetch_tree(tree_id, TreeClaim::Lease(session_id), replicas, context);
+                self.fetch_tree(tree_id, TreeAccess::Lease(session_id), replicas, context);
                 continue;
             };
             let first_index = tree.locate_leaf(leaves.start).subtree_index;
@@ -398,7 +398,7 @@ impl Trees {
 impl Fetch {
     fn send_if_due(&mut self, tree_id: TreeId, replicas: &Replicas, context: &mut Context<'_>) {
         if !self.is_checking {
-            let message = SignerMessage::FetchTree { tree_id, claim: self.claim.clone() };
+            let message = SignerMessage::FetchTree { tree_id, access: self.access.clone() };
             self.retry.send_if_due(message, replicas, context);
         }
     }

@@ -7,7 +7,7 @@ use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::budget::Reservation;
+use crate::budget::Allocation;
 use crate::core::Client;
 use crate::poll_queue::Flow;
 
@@ -30,7 +30,7 @@ pub(super) struct Account {
     pub number: u64,
     /// Set once a team has paid for a wide HTTP/2 receive window. A window that was granted cannot
     /// be taken back, so this lasts as long as the connection.
-    pub wide_window: OnceLock<Reservation>,
+    pub wide_window: OnceLock<Allocation>,
     flow: Mutex<Flow>,
     total: Arc<TotalMemory>,
     held_bytes: AtomicU64,
@@ -49,7 +49,7 @@ pub(super) struct Charge {
 pub(super) struct ReplyBuffer {
     bytes: Bytes,
     charge: Charge,
-    _reservation: Option<Arc<Reservation>>,
+    _allocation: Option<Arc<Allocation>>,
 }
 
 impl TotalMemory {
@@ -118,13 +118,13 @@ impl Drop for Charge {
 }
 
 impl ReplyBuffer {
-    /// `bytes` are added to the request's `charge`, unless its team's `reservation` covers them.
-    pub fn new(bytes: Bytes, mut charge: Charge, reservation: Option<Arc<Reservation>>) -> Self {
+    /// `bytes` are added to the request's `charge`, unless its team's `allocation` covers them.
+    pub fn new(bytes: Bytes, mut charge: Charge, allocation: Option<Arc<Allocation>>) -> Self {
         charge.account.queued_bytes.fetch_add(bytes.len() as u64, Relaxed);
-        if reservation.is_none() {
+        if allocation.is_none() {
             charge.add_bytes(bytes.len() as u64);
         }
-        Self { bytes, charge, _reservation: reservation }
+        Self { bytes, charge, _allocation: allocation }
     }
 }
 

@@ -57,7 +57,7 @@ async fn request_approval(
     _: Query<NoFields>,
     body: Body,
 ) -> ApiResult<(StatusCode, Json<ApprovalStatus>)> {
-    let (bytes, _reservation) = receive_bytes(&mut caller, None, body, MAX_SPEC_BYTES).await?;
+    let (bytes, _allocation) = receive_bytes(&mut caller, None, body, MAX_SPEC_BYTES).await?;
     let spec: ApprovalSpec = caller.run_closure(bytes.len(), move || parse_json(&bytes)).await?;
     spec.parse_digests()?;
     // The request shares the ledger's links with signatures, so only a team with a grant may send it.

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::budgets::WIDE_WINDOW_BYTES;
 use super::extract::Caller;
 use super::problem::{ApiError, ApiResult, create_invalid_request_error};
-use crate::budget::Reservation;
+use crate::budget::Allocation;
 use crate::core::create_unavailable_problem;
 use crate::engine::Message;
 use crate::spool::Chunk;
@@ -44,12 +44,12 @@ pub(super) async fn receive_message(
     let max_len = caller.api.budgets.max_message_len;
     let mut reader = BodyReader::new(body, max_len, "the signer's max_message_len")?;
     let mut bytes = Vec::new();
-    let reservation = reader
+    let allocation = reader
         .read_into_memory(caller, Some(key_name), &mut bytes, MAX_MEMORY_MESSAGE_BYTES)
         .await?;
     if reader.get_min_len() <= MAX_MEMORY_MESSAGE_BYTES {
         let digest = MessageDigest::from_message(&bytes);
-        return Ok((Message::Memory { bytes, _reservation: Some(reservation) }, digest));
+        return Ok((Message::Memory { bytes, _allocation: Some(allocation) }, digest));
     }
     Box::pin(async {
         caller.check_token(Some(key_name)).await?;
@@ -65,36 +65,36 @@ pub(super) async fn receive_bytes(
     key_name: Option<&str>,
     body: Body,
     max_len: u64,
-) -> ApiResult<(Vec<u8>, Reservation)> {
+) -> ApiResult<(Vec<u8>, Allocation)> {
     let mut reader = BodyReader::new(body, max_len, "this route's limit")?;
     let mut bytes = Vec::new();
-    let reservation = reader.read_into_memory(caller, key_name, &mut bytes, max_len).await?;
-    Ok((bytes, reservation))
+    let allocation = reader.read_into_memory(caller, key_name, &mut bytes, max_len).await?;
+    Ok((bytes, allocation))
 }
 
-/// Grows a reservation of [`receive_bytes`] to `byte_count`. The ledger first checks an unknown
+/// Grows an allocation of [`receive_bytes`] to `byte_count`. The ledger first checks an unknown
 /// token if `needs_known_token`, or if the budget of unknown tokens is full.
-pub(super) async fn reserve_memory(
+pub(super) async fn allocate_memory(
     caller: &mut Caller,
     key_name: Option<&str>,
-    reservation: &mut Reservation,
+    allocation: &mut Allocation,
     byte_count: u64,
     needs_known_token: bool,
 ) -> ApiResult<()> {
-    if !caller.is_known() && (needs_known_token || reservation.grow_to(byte_count).is_err()) {
+    if !caller.is_known() && (needs_known_token || allocation.grow_to(byte_count).is_err()) {
         Box::pin(caller.check_token(key_name)).await?;
-        *reservation = caller.api.budgets.known_memory.create_reservation(caller.client);
+        *allocation = caller.api.budgets.known_memory.create_allocation(caller.client);
     }
-    Ok(reservation.grow_to(byte_count)?)
+    Ok(allocation.grow_to(byte_count)?)
 }
 
 /// Lets the connection of a known token receive at full speed, if its team can pay for that.
 fn widen_window(caller: &Caller) {
     let wide_window = &caller.connection.wide_window;
     if caller.is_http2 && wide_window.get().is_none() {
-        let mut reservation = caller.api.budgets.window_memory.create_reservation(caller.client);
-        if reservation.grow_to(WIDE_WINDOW_BYTES.into()).is_ok() {
-            wide_window.get_or_init(|| reservation);
+        let mut allocation = caller.api.budgets.window_memory.create_allocation(caller.client);
+        if allocation.grow_to(WIDE_WINDOW_BYTES.into()).is_ok() {
+            wide_window.get_or_init(|| allocation);
         }
     }
 }
@@ -107,7 +107,7 @@ pub(super) async fn receive_json<T: DeserializeOwned>(
     caller: &mut Caller,
     body: Body,
 ) -> ApiResult<T> {
-    let (bytes, _reservation) = receive_bytes(caller, None, body, MAX_ADMIN_BODY_BYTES).await?;
+    let (bytes, _allocation) = receive_bytes(caller, None, body, MAX_ADMIN_BODY_BYTES).await?;
     if bytes.len() as u64 > MAX_UNCHECKED_BYTES {
         caller.check_change_role().await?;
     }
@@ -188,16 +188,16 @@ impl BodyReader {
         key_name: Option<&str>,
         bytes: &mut Vec<u8>,
         stop_len: u64,
-    ) -> ApiResult<Reservation> {
+    ) -> ApiResult<Allocation> {
         let limits = &caller.api.budgets;
         let budget = if caller.is_known() { &limits.known_memory } else { &limits.unknown_memory };
-        let mut reservation = budget.create_reservation(caller.client);
+        let mut allocation = budget.create_allocation(caller.client);
         while self.get_min_len() <= stop_len {
             let min_len = self.get_min_len();
-            reserve_memory(
+            allocate_memory(
                 caller,
                 key_name,
-                &mut reservation,
+                &mut allocation,
                 min_len,
                 min_len > MAX_UNCHECKED_BYTES,
             )
@@ -209,7 +209,7 @@ impl BodyReader {
             let Some(chunk) = self.read_chunk().await? else { break };
             bytes.extend_from_slice(&chunk);
         }
-        Ok(reservation)
+        Ok(allocation)
     }
 
     /// Writes `first_chunk` and the rest of the body to a file. Reading, hashing and writing overlap.

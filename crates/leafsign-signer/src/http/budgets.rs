@@ -6,7 +6,7 @@ use crate::SignerConfig;
 use crate::budget::SharedBudget;
 use crate::spool::Spool;
 
-/// The HTTP/2 receive window of a connection once a team has reserved it for a long body.
+/// The HTTP/2 receive window of a connection once a team has allocated it for a long body.
 pub(super) const WIDE_WINDOW_BYTES: u32 = 4 << 20;
 
 pub(super) struct BodyBudgets {

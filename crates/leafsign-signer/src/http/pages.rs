@@ -68,7 +68,7 @@ where
     F: Future<Output = ApiResult<Page<T>>>,
 {
     let client = caller.find_client();
-    let mut reservation = caller.api.budgets.known_memory.create_reservation(client);
+    let mut allocation = caller.api.budgets.known_memory.create_allocation(client);
     let (mut body, mut after) = (format!("{{\"{field}\":[").into_bytes(), None);
     loop {
         let Page { items, next } =
@@ -82,11 +82,11 @@ where
                  `after`"
             )));
         }
-        reservation.grow_to(body.capacity() as u64)?;
+        allocation.grow_to(body.capacity() as u64)?;
         if is_last {
-            // The connection holds the reservation until the client has read the reply.
+            // The connection holds the allocation until the client has read the reply.
             let headers = [(CONTENT_TYPE, "application/json")];
-            return Ok((headers, Extension(Arc::new(reservation)), body).into_response());
+            return Ok((headers, Extension(Arc::new(allocation)), body).into_response());
         }
         after = next.0;
     }

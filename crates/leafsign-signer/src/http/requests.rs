@@ -213,8 +213,8 @@ fn buffer_response(response: Response<Body>, charge: Charge) -> Response<ReplyBu
     if !bytes.is_empty() {
         head.headers.insert(CONTENT_LENGTH, bytes.len().into());
     }
-    let reservation = head.extensions.remove();
-    Response::from_parts(head, ReplyBuffer::new(bytes, charge, reservation))
+    let allocation = head.extensions.remove();
+    Response::from_parts(head, ReplyBuffer::new(bytes, charge, allocation))
 }
 
 /// Returns the key of `POST /v1/keys/{key}/sign`, if there is no query and nothing to unescape.

@@ -28,7 +28,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::api::Api;
-use super::body::{check_len, parse_json, receive_bytes, receive_message, reserve_memory};
+use super::body::{allocate_memory, check_len, parse_json, receive_bytes, receive_message};
 use super::extract::{Caller, Path, Query};
 use super::headers::{
     accepts_type, find_annotations, find_content_digest, find_expected_key, find_request_id,
@@ -43,8 +43,8 @@ use crate::engine::{Message, PendingSignature};
 use crate::jobs::Signature;
 
 const MAX_BATCH_BODY_BYTES: u64 = 16 << 20;
-/// Memory reserved for each result of a batch before it is signed: a default key's signature, raw
-/// and in JSON. A longer reply reserves the rest when it is encoded.
+/// Memory allocated for each result of a batch before it is signed: a default key's signature, raw
+/// and in JSON. A longer reply allocates the rest when it is encoded.
 const BATCH_RESULT_BYTES: u64 = 8 << 10;
 const MIN_ITEM_BYTES: usize = r#"{"message":""},"#.len();
 /// A thread that serves sockets searches this much of a batch, in about 10 µs.
@@ -197,19 +197,19 @@ async fn sign_batch(
     let (head, body) = request.into_parts();
     let template = create_template(&caller, &key_name, &head.headers)?;
     check_key(&caller, &key_name, format).await?;
-    let (bytes, mut reservation) =
+    let (bytes, mut allocation) =
         receive_bytes(&mut caller, Some(&key_name), body, MAX_BATCH_BODY_BYTES).await?;
-    // Admission and the reservation precede parsing, which would make a refusal far more costly.
+    // Admission and the allocation precede parsing, which would make a refusal far more costly.
     let item_count = estimate_item_count(&bytes);
     if !caller.api.engine.admit_batch(caller.connection.number, &caller.token_hash, item_count) {
-        drop((bytes, reservation));
+        drop((bytes, allocation));
         tokio::time::sleep(REFUSAL_DELAY).await;
         return Err(create_overload_problem().into());
     }
     let max_item_count = (bytes.len() / MIN_ITEM_BYTES).min(MAX_BATCH_COUNT);
     let body_bytes = bytes.len() as u64;
-    let reserved_bytes = body_bytes + BATCH_RESULT_BYTES * max_item_count as u64;
-    reserve_memory(&mut caller, Some(&key_name), &mut reservation, reserved_bytes, false).await?;
+    let allocated_bytes = body_bytes + BATCH_RESULT_BYTES * max_item_count as u64;
+    allocate_memory(&mut caller, Some(&key_name), &mut allocation, allocated_bytes, false).await?;
     let max_len = caller.api.budgets.max_message_len;
     let items =
         caller.run_closure(bytes.len(), move || parse_batch(&bytes, &template, max_len)).await?;
@@ -220,7 +220,7 @@ async fn sign_batch(
     if requests.is_empty() {
         caller.check_token(Some(&key_name)).await?;
     }
-    reservation.shrink_to(body_bytes + BATCH_RESULT_BYTES * checks.len() as u64);
+    allocation.shrink_to(body_bytes + BATCH_RESULT_BYTES * checks.len() as u64);
     let mut signatures = Vec::with_capacity(requests.len());
     for pending in caller.request_signatures(requests).await {
         signatures.push(wait_for_signature(&caller, &key_name, format, pending).await);
@@ -238,10 +238,10 @@ async fn sign_batch(
     let is_binary = accepts_type(&head.headers, BATCH_REPLY_TYPE);
     let encode_reply = if is_binary { encode_binary_reply } else { encode_json_reply };
     let reply = caller.run_closure(signed_len, move || encode_reply(results)).await;
-    reservation.grow_to(reply.capacity() as u64)?;
+    allocation.grow_to(reply.capacity() as u64)?;
     let content_type = if is_binary { BATCH_REPLY_TYPE } else { "application/json" };
-    // The connection holds the reservation until the client has read the reply.
-    Ok(([(CONTENT_TYPE, content_type)], Extension(Arc::new(reservation)), refusals, reply)
+    // The connection holds the allocation until the client has read the reply.
+    Ok(([(CONTENT_TYPE, content_type)], Extension(Arc::new(allocation)), refusals, reply)
         .into_response())
 }
 
@@ -313,7 +313,7 @@ fn parse_batch(
         let request = add_digest(add_request_id(template.clone(), request_id.as_deref()), digest);
         Ok((
             SignRequest { annotations, ..request },
-            Message::Memory { bytes: message, _reservation: None },
+            Message::Memory { bytes: message, _allocation: None },
         ))
     };
     Ok(requests.into_iter().map(parse_item).collect())

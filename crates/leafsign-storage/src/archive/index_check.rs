@@ -10,7 +10,7 @@ use super::block_hashes::InstalledHashes;
 use super::index::builder::ChunkEntries;
 use super::index::terms::{END_TERM, Entry, Table, TermHasher, ZONE_LEN, mix_bits};
 use super::index::{RequestIndex, Run};
-use crate::{Archive, ArchiveReader, Record, Result, StorageError};
+use crate::{Archive, ArchiveReader, ArchiveRecord, Result, StorageError};
 
 /// The position of the comparison.
 #[derive(Clone, Default)]
@@ -104,7 +104,7 @@ impl ArchiveReader {
             let flow = (self.catalog.segments).scan_records(
                 check.checked_end..prefix_len,
                 |_, record| match record {
-                    Record::Placeholder(_) => ControlFlow::Break(()),
+                    ArchiveRecord::Placeholder(_) => ControlFlow::Break(()),
                     _ => ControlFlow::Continue(()),
                 },
             )?;

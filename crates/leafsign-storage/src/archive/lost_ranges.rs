@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rangemap::RangeSet;
 
 use super::ArchiveReader;
-use super::record::Record;
+use super::record::ArchiveRecord;
 use super::segments::LostRanges;
 use crate::Result;
 
@@ -32,7 +32,7 @@ impl ArchiveReader {
             // The scan continues past `end` while it finds placeholders.
             let result = segments.scan_records(start..flushed_len, |range, record| {
                 match record {
-                    Record::Placeholder(_) => ranges.insert(range),
+                    ArchiveRecord::Placeholder(_) => ranges.insert(range),
                     _ if range.end >= end => return ControlFlow::Break(()),
                     _ => {}
                 }

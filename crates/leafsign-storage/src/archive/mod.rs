@@ -54,8 +54,8 @@ pub use self::index_check::{IndexCheck, IndexCheckStep};
 pub use self::partial::{FetchLimits, PartialCopy};
 pub use self::reader::ArchiveReader;
 pub use self::record::{
-    Attribution, BindingRecord, EVENT_BLOB_KIND, LostRequests, MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN,
-    Record, has_placeholder, is_placeholder_frame, parse_records_at, skip_records,
+    ArchiveRecord, Attribution, BindingRecord, EVENT_BLOB_KIND, LostRequests, MAX_ATTRIBUTION_LEN,
+    MAX_BLOB_LEN, has_placeholder, is_placeholder_frame, parse_records_at, skip_records,
     verify_received_records,
 };
 use self::record::{MAX_REQUEST_ID_LEN, encode_binding, encode_blob};

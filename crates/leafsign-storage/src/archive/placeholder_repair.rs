@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use super::ArchiveReader;
 use super::index::Placeholder;
-use super::record::{LostRequests, Record, encode_placeholder, parse_records_at};
+use super::record::{ArchiveRecord, LostRequests, encode_placeholder, parse_records_at};
 use crate::Result;
 use crate::error::ensure_argument;
 
@@ -22,14 +22,14 @@ impl ArchiveReader {
             (offset + range.start as u64..offset + range.end as u64, record)
         });
         let (end, requests) = match received.next() {
-            Some((range, Record::Placeholder(requests)))
+            Some((range, ArchiveRecord::Placeholder(requests)))
                 if local.requests == LostRequests::Unknown && requests != local.requests =>
             {
                 (range.end.min(local.range.end), requests)
             }
             _ => {
-                let is_useful = |(_, record): &(Range<u64>, Record)| match record {
-                    Record::Placeholder(requests) => {
+                let is_useful = |(_, record): &(Range<u64>, ArchiveRecord)| match record {
+                    ArchiveRecord::Placeholder(requests) => {
                         local.requests == LostRequests::Unknown && *requests != local.requests
                     }
                     _ => true,
@@ -58,7 +58,7 @@ impl ArchiveReader {
         let (segments, offset) = (&self.catalog.segments, local.range.start);
         let received =
             (parse_records_at(records, offset).flatten()).take_while(|(range, record)| {
-                !matches!(record, Record::Placeholder(_))
+                !matches!(record, ArchiveRecord::Placeholder(_))
                     && offset + (range.start as u64) < local.range.end
             });
         let len = received.last().map_or(0, |(range, _)| range.end);

@@ -15,8 +15,8 @@ use super::frame::{ANCHORED_OVERHEAD_LEN, Frame};
 use super::index::terms::{TermHasher, ZONE_LEN};
 use super::index::{Placeholder, TailIndex, compute_binding_hash};
 use super::record::{
-    LostRequests, MAX_BINDING_RECORD_LEN, MAX_BLOB_LEN, MIN_PLACEHOLDER_LEN, Record, RequestHash,
-    encode_placeholder, parse_records_at, skip_records, starts_with_record,
+    ArchiveRecord, LostRequests, MAX_BINDING_RECORD_LEN, MAX_BLOB_LEN, MIN_PLACEHOLDER_LEN,
+    RequestHash, encode_placeholder, parse_records_at, skip_records, starts_with_record,
 };
 use super::segments::PLACEHOLDER_DETAIL;
 use crate::{Result, StorageError};
@@ -175,7 +175,7 @@ impl ArchiveReader {
         let scan_start = zone_starts.map_while(Result::ok).find(|start| *start <= offset)?;
         let flow =
             self.catalog.segments.scan_records(scan_start..offset, |range, record| match record {
-                Record::Placeholder(_) if range.end > offset => ControlFlow::Break(()),
+                ArchiveRecord::Placeholder(_) if range.end > offset => ControlFlow::Break(()),
                 _ => ControlFlow::Continue(()),
             });
         let start = flow.ok()?.break_value()?;
@@ -191,7 +191,7 @@ impl ArchiveReader {
         let record = (self.read_placeholder_suffix(range.start))
             .or_else(|| self.read_intact(range.start, self.get_flushed_len(), 0).ok())?;
         match parse_records_at(&record, range.start).next()?.ok()? {
-            (bytes, Record::Placeholder(requests))
+            (bytes, ArchiveRecord::Placeholder(requests))
                 if range.start + bytes.end as u64 > range.end =>
             {
                 encode_placeholder(range, requests)
@@ -212,7 +212,7 @@ impl ArchiveReader {
             let is_proof = frame.is_anchored
                 || matches!(
                     parse_records_at(&record, end).next(),
-                    Some(Ok((_, Record::Binding(_))))
+                    Some(Ok((_, ArchiveRecord::Binding(_))))
                 );
             end += record.len() as u64;
             following.extend(record);
@@ -293,10 +293,10 @@ fn find_contradiction(
         let end = offset + range.end as u64;
         let has_inner_start = starts.range(offset + 1..end).next().is_some();
         let is_consistent = match (record, starts.get(&offset).copied().flatten()) {
-            (Record::Placeholder(_), _) => true,
+            (ArchiveRecord::Placeholder(_), _) => true,
             _ if has_inner_start => false,
-            (Record::Blob { .. }, request) => request.is_none(),
-            (Record::Binding(binding), request) => request.is_some_and(|request| {
+            (ArchiveRecord::Blob { .. }, request) => request.is_none(),
+            (ArchiveRecord::Binding(binding), request) => request.is_some_and(|request| {
                 compute_binding_hash(&TermHasher::new(&request.hash_key), &binding) == request.hash
             }),
         };

@@ -7,7 +7,8 @@ use super::checksums::DAMAGED_SPAN_DETAIL;
 use super::frame::Frame;
 use super::index::Catalog;
 use super::record::{
-    BLOB_OVERHEAD_LENS, BLOB_PREFIX_LEN, MAX_COPY_LEN, Record, describe_damage, parse_records_at,
+    ArchiveRecord, BLOB_OVERHEAD_LENS, BLOB_PREFIX_LEN, MAX_COPY_LEN, describe_damage,
+    parse_records_at,
 };
 use super::segments::PLACEHOLDER_DETAIL;
 use crate::{Result, StorageError};
@@ -104,7 +105,7 @@ impl ArchiveReader {
         expected_kind: u8,
     ) -> Result<Vec<u8>> {
         match parse_records_at(record, offset).next() {
-            Some(Ok((_, Record::Blob { kind, .. }))) if kind != expected_kind => {
+            Some(Ok((_, ArchiveRecord::Blob { kind, .. }))) if kind != expected_kind => {
                 Err(self.report_misplaced(offset))
             }
             _ => self.extract_blob(record, offset),
@@ -224,8 +225,10 @@ impl ArchiveReader {
 /// `offset`. Returns `None` for a valid record of another type.
 fn parse_blob(records: &[u8], offset: u64) -> Result<Option<(&[u8], usize)>> {
     match parse_records_at(records, offset).next().transpose()? {
-        Some((range, Record::Blob { bytes, .. })) => Ok(Some((bytes, range.len()))),
-        Some((_, Record::Placeholder(_))) => Err(describe_damage(offset, PLACEHOLDER_DETAIL)),
+        Some((range, ArchiveRecord::Blob { bytes, .. })) => Ok(Some((bytes, range.len()))),
+        Some((_, ArchiveRecord::Placeholder(_))) => {
+            Err(describe_damage(offset, PLACEHOLDER_DETAIL))
+        }
         Some(_) => Ok(None),
         None => {
             Err(StorageError::InvalidArgument(format!("no blob is at archive offset {offset}")))

@@ -67,7 +67,7 @@ pub struct Attribution {
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]
-pub enum Record<'a> {
+pub enum ArchiveRecord<'a> {
     Binding(BindingRecord),
     Blob {
         kind: u8,
@@ -105,7 +105,7 @@ pub struct RequestHash {
     pub hash: u64,
 }
 
-impl Record<'_> {
+impl ArchiveRecord<'_> {
     /// Returns the Unix time in milliseconds of a binding or an event, and `None` for other blobs.
     pub(super) fn get_time_ms(&self) -> Option<u64> {
         match self {
@@ -123,7 +123,7 @@ impl Record<'_> {
 pub fn parse_records_at(
     bytes: &[u8],
     base_offset: u64,
-) -> impl Iterator<Item = Result<(std::ops::Range<usize>, Record<'_>)>> {
+) -> impl Iterator<Item = Result<(std::ops::Range<usize>, ArchiveRecord<'_>)>> {
     let mut position = 0;
     std::iter::from_fn(move || {
         let start = std::mem::replace(&mut position, bytes.len());
@@ -147,7 +147,8 @@ pub fn verify_received_records(records: &[u8], offset: u64) -> Result<()> {
 
 /// Returns whether the valid start of `records`, which were read at `offset`, has a placeholder.
 pub fn has_placeholder(records: &[u8], offset: u64) -> bool {
-    parse_records_at(records, offset).any(|item| matches!(item, Ok((_, Record::Placeholder(_)))))
+    parse_records_at(records, offset)
+        .any(|item| matches!(item, Ok((_, ArchiveRecord::Placeholder(_)))))
 }
 
 /// Returns the index in `records`, read at `offset`, of the first valid record without an anchor that
@@ -256,7 +257,7 @@ pub fn encode_placeholder(range: std::ops::Range<u64>, requests: LostRequests) -
 pub fn skip_records(records: &[u8], offset: u64, start: u64) -> Cow<'_, [u8]> {
     let index = (start - offset) as usize;
     let first = parse_records_at(records, offset).flatten().find(|(range, _)| range.end > index);
-    if let Some((range, Record::Placeholder(requests))) = first
+    if let Some((range, ArchiveRecord::Placeholder(requests))) = first
         && range.start < index
         && let Some(placeholder) =
             encode_placeholder(start..offset + range.end as u64, requests.skip_first())
@@ -266,7 +267,7 @@ pub fn skip_records(records: &[u8], offset: u64, start: u64) -> Cow<'_, [u8]> {
     records[index..].into()
 }
 
-fn decode_record<'a>(frame: &Frame<'a>) -> Option<Record<'a>> {
+fn decode_record<'a>(frame: &Frame<'a>) -> Option<ArchiveRecord<'a>> {
     match frame.tag {
         BINDING_TAG | ATTRIBUTED_BINDING_TAG => {
             let (mut fields, mut request_id) =
@@ -278,7 +279,7 @@ fn decode_record<'a>(frame: &Frame<'a>) -> Option<Record<'a>> {
             if request_id.len() > MAX_REQUEST_ID_LEN {
                 return None;
             }
-            Some(Record::Binding(BindingRecord {
+            Some(ArchiveRecord::Binding(BindingRecord {
                 team_id: fields.get_u32_le(),
                 key_id: fields.get_u64_le(),
                 leaf_index: fields.get_u64_le(),
@@ -289,10 +290,14 @@ fn decode_record<'a>(frame: &Frame<'a>) -> Option<Record<'a>> {
             }))
         }
         DEFAULT_ID_BINDING_TAG | CHOSEN_ID_BINDING_TAG => {
-            decode_compact_binding(frame).map(Record::Binding)
+            decode_compact_binding(frame).map(ArchiveRecord::Binding)
         }
-        BLOB_TAG => frame.payload.split_first().map(|(&kind, bytes)| Record::Blob { kind, bytes }),
-        PLACEHOLDER_TAG => leafsign_protocol::decode(frame.payload).ok().map(Record::Placeholder),
+        BLOB_TAG => {
+            frame.payload.split_first().map(|(&kind, bytes)| ArchiveRecord::Blob { kind, bytes })
+        }
+        PLACEHOLDER_TAG => {
+            leafsign_protocol::decode(frame.payload).ok().map(ArchiveRecord::Placeholder)
+        }
         _ => None,
     }
 }

@@ -14,7 +14,7 @@ use super::ArchiveReader;
 use super::block_hashes::{BlockHash, InstalledHashes, compute_block_hash};
 use super::frame::{HEADER_LEN, get_frame_len};
 use super::index::terms::{Table, TermHasher};
-use super::record::{BindingRecord, Record, parse_records_at};
+use super::record::{ArchiveRecord, BindingRecord, parse_records_at};
 use crate::Result;
 
 /// What [`ArchiveReader::read_proven_record`] compares a record with.
@@ -63,10 +63,10 @@ impl ArchiveReader {
             result => result?,
         };
         let is_proven = match parse_records_at(&bytes, offset).next() {
-            None | Some(Err(_) | Ok((_, Record::Placeholder(_)))) => false,
+            None | Some(Err(_) | Ok((_, ArchiveRecord::Placeholder(_)))) => false,
             _ if record_hashes.contains(&compute_block_hash(offset, &bytes)) => true,
             // An acceptance ends the check of a run at its first lost record.
-            Some(Ok((_, Record::Binding(binding)))) if !installed.is_accepted => {
+            Some(Ok((_, ArchiveRecord::Binding(binding)))) if !installed.is_accepted => {
                 installed.is_index_verified && self.is_binding_listed(offset, &binding)?
             }
             Some(Ok(_)) => false,

@@ -9,7 +9,7 @@ use super::frame::{ANCHORED_OVERHEAD_LEN, is_anchored_frame};
 use super::index::terms::ZONE_LEN;
 use super::index::{PartitionScrub, Placeholder};
 use super::record::{
-    LostRequests, MAX_BLOB_LEN, Record, encode_placeholder, find_missing_anchor,
+    ArchiveRecord, LostRequests, MAX_BLOB_LEN, encode_placeholder, find_missing_anchor,
     is_placeholder_frame, parse_records_at, verify_received_records,
 };
 use crate::error::ensure_argument;
@@ -73,7 +73,7 @@ impl ArchiveReader {
             let (start, mut placeholder_offset) = (self.find_record_start(suspect)?, None);
             match segments.scan_records(start..flushed_len.min(suspect + 1), |range, record| {
                 placeholder_offset =
-                    matches!(record, Record::Placeholder(_)).then_some(range.start);
+                    matches!(record, ArchiveRecord::Placeholder(_)).then_some(range.start);
                 ControlFlow::Continue(())
             }) {
                 Err(StorageError::DamagedRecord { offset, .. }) => {
@@ -132,7 +132,8 @@ impl ArchiveReader {
         // The end of the latest equal record that follows damage.
         let mut confirmed_len = None;
         let received = parse_records_at(records, offset).flatten();
-        let received = received.filter(|(_, record)| !matches!(record, Record::Placeholder(_)));
+        let received =
+            received.filter(|(_, record)| !matches!(record, ArchiveRecord::Placeholder(_)));
         let received_ranges = Vec::from_iter(received.map(|(range, _)| range));
         // The end of the latest local placeholder, and the end of the received records that replace it.
         let mut placeholder = (0, 0);
@@ -305,7 +306,7 @@ impl ArchiveReader {
             })?;
             let starts = scan_start..cursor.offset;
             match segments.scan_records(starts.clone(), |range, record| {
-                if let Record::Placeholder(_) = record {
+                if let ArchiveRecord::Placeholder(_) = record {
                     segments.add_placeholder_suspect(range.start);
                 }
                 ControlFlow::Continue(())
@@ -369,14 +370,14 @@ fn split_placeholder(range: std::ops::Range<u64>, records: &[u8]) -> (u64, Optio
     for (bytes, record) in parse_records_at(records, range.start).flatten() {
         match record {
             _ if end >= range.end => break,
-            Record::Placeholder(LostRequests::None | LostRequests::Unknown)
+            ArchiveRecord::Placeholder(LostRequests::None | LostRequests::Unknown)
                 if end > range.start
                     && let Some(suffix) =
                         encode_placeholder(end..range.end, LostRequests::None) =>
             {
                 return (end, Some(suffix));
             }
-            Record::Placeholder(_) => break,
+            ArchiveRecord::Placeholder(_) => break,
             _ => end += bytes.len() as u64,
         }
     }

@@ -13,7 +13,9 @@ use super::index::terms::{
     END_TERM, Entry, Table, TermHasher, WINDOW_LEN, ZONE_LEN, compute_id_term, compute_leaf_terms,
 };
 use super::index::{Placeholder, Run};
-use super::record::{BindingRecord, LostRequests, Record, describe_damage, parse_records_at};
+use super::record::{
+    ArchiveRecord, BindingRecord, LostRequests, describe_damage, parse_records_at,
+};
 use super::segments::{PLACEHOLDER_DETAIL, Segments};
 use super::span_table::MAX_WINDOW_LEN;
 use crate::Result;
@@ -59,7 +61,7 @@ struct Search<'a> {
     /// Every match that starts in `range.start..position` has been consumed.
     position: u64,
     remaining_read_len: u64,
-    visit: &'a mut dyn FnMut(Record<'_>) -> ControlFlow<()>,
+    visit: &'a mut dyn FnMut(ArchiveRecord<'_>) -> ControlFlow<()>,
     is_stopped: bool,
 }
 
@@ -75,7 +77,7 @@ impl ArchiveReader {
         filter: &SearchFilter,
         range: Range<u64>,
         max_read_len: u64,
-        visit: &mut dyn FnMut(Record<'_>) -> ControlFlow<()>,
+        visit: &mut dyn FnMut(ArchiveRecord<'_>) -> ControlFlow<()>,
     ) -> Result<Option<u64>> {
         let flushed_len = self.get_flushed_len();
         ensure_argument!(
@@ -336,7 +338,7 @@ impl Search<'_> {
         }
         let mut error = None;
         let flow = self.segments.scan_records(starts, |range, record| {
-            if let Record::Placeholder(requests) = record {
+            if let ArchiveRecord::Placeholder(requests) = record {
                 if range.start < position || (requests == LostRequests::None && needs_binding) {
                     first_term = None;
                     return ControlFlow::Continue(());
@@ -345,7 +347,7 @@ impl Search<'_> {
                 return ControlFlow::Break(());
             }
             if let Some((table, term)) = first_term.take()
-                && !matches!(&record, Record::Binding(binding) if self.hasher.compute_term(table, binding) == Some(term))
+                && !matches!(&record, ArchiveRecord::Binding(binding) if self.hasher.compute_term(table, binding) == Some(term))
             {
                 error = Some(self.segments.report_misplaced(range.start));
                 return ControlFlow::Break(());
@@ -353,7 +355,7 @@ impl Search<'_> {
             let is_match = range.start >= position
                 && record.get_time_ms().is_some_and(|time| filter.overlaps_times(time, time))
                 && match &record {
-                    Record::Binding(binding) => filter.matches_binding(binding),
+                    ArchiveRecord::Binding(binding) => filter.matches_binding(binding),
                     _ => !needs_binding,
                 };
             if is_match { (self.visit)(record) } else { ControlFlow::Continue(()) }

@@ -15,7 +15,7 @@ use super::block_copies::BlockCopies;
 use super::block_hashes::{self, InstalledHashes};
 use super::frame::{Frame, FrameError, HEADER_LEN, get_frame_len};
 use super::record::{
-    Record, describe_damage, has_placeholder, parse_records_at, verify_received_records,
+    ArchiveRecord, describe_damage, has_placeholder, parse_records_at, verify_received_records,
 };
 use super::remote::RemoteFiles;
 use super::segment_names::FILE_HEADER_LEN;
@@ -238,7 +238,7 @@ impl Segments {
     pub fn scan_records(
         &self,
         starts: Range<u64>,
-        mut visit: impl FnMut(Range<u64>, Record<'_>) -> ControlFlow<()>,
+        mut visit: impl FnMut(Range<u64>, ArchiveRecord<'_>) -> ControlFlow<()>,
     ) -> Result<ControlFlow<u64, u64>> {
         let mut offset = starts.start;
         while offset < starts.end {

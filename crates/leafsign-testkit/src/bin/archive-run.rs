@@ -8,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use futures_util::future::try_join_all;
 use leafsign_ledger::storage::{
-    Archive, BindingRecord, OsFileSystem, Record, StorageOptions, parse_records_at, read_document,
-    write_document,
+    Archive, ArchiveRecord, BindingRecord, OsFileSystem, StorageOptions, parse_records_at,
+    read_document, write_document,
 };
 use leafsign_protocol::audit::AuditQuery;
 use leafsign_protocol::operator::Checkpoint;
@@ -73,7 +73,7 @@ fn pad_archive(data_dir: &Path, binding_count: u64) -> Result<BindingRecord> {
     let mut archive = Archive::open(file_system.clone(), &options, checkpoint.archive_len)?;
     let records = archive.create_reader().read_raw(0, archive.len(), usize::MAX)?;
     let template = parse_records_at(&records, 0).find_map(|item| match item {
-        Ok((_, Record::Binding(binding))) => Some(binding),
+        Ok((_, ArchiveRecord::Binding(binding))) => Some(binding),
         _ => None,
     });
     let template = template.context("the archive has no binding")?;

@@ -116,7 +116,7 @@ fn restore_padded_archive(cluster: &Cluster, archive_len: u64) -> Result<()> {
 /// Appends bindings of the first key that were never made; a replica indexes them like any others.
 fn pad_backup(directory: &Path, archive_len: u64) -> Result<()> {
     let mut backup = Backup::open(Arc::new(OsFileSystem::open(directory)?))?;
-    let checkpoint = backup.read_checkpoint(backup.select_generation(None)?)?;
+    let checkpoint = backup.read_checkpoint(backup.select_restore_point(None)?)?;
     let state = LedgerState::decode(&checkpoint.state, u32::MAX)?;
     let key_id = state.keys.get(0).context("the backup has no key")?.identity.id.0;
     while backup.get_archive_len() < archive_len {

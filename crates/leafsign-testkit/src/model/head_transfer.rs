@@ -25,27 +25,27 @@ pub struct Config {
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
 pub struct Bounds {
     pub writes: u8,
-    pub reservations: u8,
+    pub intents: u8,
     pub emptied_stores: u8,
     pub new_ids: u8,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Mutant {
-    /// The head is copied to its reservation, and stays in its source.
+    /// The head is copied to its intent, and stays in its source.
     CopiesBeforeRelease,
     /// A released head also replaces a missing object.
-    AcceptsWithoutReservation,
-    /// A released head replaces any reservation for its source.
+    AcceptsWithoutIntent,
+    /// A released head replaces any intent for its source.
     IgnoresNonce,
-    /// A resumed snapshot draws the nonce of an earlier reservation.
+    /// A resumed snapshot draws the nonce of an earlier intent.
     RepeatsNonce,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Action {
     WriteHead { store: usize },
-    Reserve { source: usize, destination: usize },
+    WriteIntent { source: usize, destination: usize },
     Release { source: usize, destination: usize, nonce: u8 },
     Accept { destination: usize, head: Head },
     CreateHead { store: usize },
@@ -63,7 +63,7 @@ pub struct Head {
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub enum Object {
     Head(Head),
-    Reservation { source: usize, nonce: u8 },
+    Intent { source: usize, nonce: u8 },
     Release { destination: usize, nonce: u8, head: Head },
 }
 
@@ -132,11 +132,11 @@ impl Protocol for State {
                 let head = self.find_head(store).expect("the action is enabled");
                 (store, Object::Head(Head { write_count: head.write_count + 1, ..head }))
             }
-            Action::Reserve { source, destination } => {
-                self.remaining.reservations -= 1;
+            Action::WriteIntent { source, destination } => {
+                self.remaining.intents -= 1;
                 let is_repeated = model.has_mutant(Mutant::RepeatsNonce);
-                let nonce = if is_repeated { 0 } else { self.remaining.reservations };
-                (destination, Object::Reservation { source, nonce })
+                let nonce = if is_repeated { 0 } else { self.remaining.intents };
+                (destination, Object::Intent { source, nonce })
             }
             Action::Release { source, destination, nonce } => {
                 let head = self.find_head(source).expect("the action is enabled");
@@ -201,11 +201,11 @@ impl State {
     ) {
         let source_history = &self.stores[source].history;
         let has_held_head = source_history.iter().any(|object| matches!(object, Object::Head(_)));
-        if self.remaining.reservations > 0 && has_held_head {
-            actions.push(Action::Reserve { source, destination });
+        if self.remaining.intents > 0 && has_held_head {
+            actions.push(Action::WriteIntent { source, destination });
         }
         let find_nonce = |object: &Object| match *object {
-            Object::Reservation { source: other, nonce } if other == source => Some(nonce),
+            Object::Intent { source: other, nonce } if other == source => Some(nonce),
             _ => None,
         };
         let Store { object: present, history, .. } = &self.stores[destination];
@@ -213,19 +213,19 @@ impl State {
             let nonces = history.iter().filter_map(find_nonce);
             actions.extend(nonces.map(|nonce| Action::Release { source, destination, nonce }));
         }
-        let reserved_nonce = present.as_ref().and_then(find_nonce);
+        let intent_nonce = present.as_ref().and_then(find_nonce);
         for object in source_history {
             let (head, is_accepted) = match (*object, model.mutant) {
                 (Object::Head(head), Some(Mutant::CopiesBeforeRelease)) => {
-                    (head, reserved_nonce.is_some())
+                    (head, intent_nonce.is_some())
                 }
                 (Object::Release { destination: other, nonce, head }, mutant)
                     if other == destination =>
                 {
                     let is_accepted = match mutant {
-                        Some(Mutant::IgnoresNonce) => reserved_nonce.is_some(),
-                        Some(Mutant::AcceptsWithoutReservation) if present.is_none() => true,
-                        _ => reserved_nonce == Some(nonce),
+                        Some(Mutant::IgnoresNonce) => intent_nonce.is_some(),
+                        Some(Mutant::AcceptsWithoutIntent) if present.is_none() => true,
+                        _ => intent_nonce == Some(nonce),
                     };
                     (head, is_accepted)
                 }

@@ -181,7 +181,7 @@ impl Protocol for State {
                 let (old, next) = (self.stored, self.requests[request].next);
                 self.has_regression |= next.id != old.id
                     || next.head.vote < old.head.vote
-                    || !next.head.mark.passes(old.head.mark);
+                    || !next.head.mark.covers_mark(old.head.mark);
                 self.store_object(next);
             }
             Action::ReceiveReply { process } => {

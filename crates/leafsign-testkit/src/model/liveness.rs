@@ -289,8 +289,9 @@ impl Protocol for State {
                 let has_passing_log = |slots: &u8| {
                     let replicas = || list_bits(*slots).map(|slot| &state.replicas[slot]);
                     replicas().count() == model.config.slot_count / 2 + 1
-                        && replicas()
-                            .any(|own| replicas().all(|other| own.disk.passes(other.head.mark)))
+                        && replicas().any(|own| {
+                            replicas().all(|other| own.disk.covers_mark(other.head.mark))
+                        })
                 };
                 let mut majorities = (0..1 << model.config.slot_count).filter(has_passing_log);
                 !state.has_revert(model) || majorities.all(|slots| state.can_resume(model, slots))
@@ -300,7 +301,7 @@ impl Protocol for State {
             }),
             Property::sometimes("two followers hold forks of one ballot", |_, state: &State| {
                 let [left, right] = [1, 2].map(|slot| state.replicas[slot].disk);
-                !left.passes(right) && !right.passes(left)
+                !left.covers_mark(right) && !right.covers_mark(left)
             }),
         ]
     }
@@ -320,7 +321,7 @@ impl State {
             actions.push(Action::AdoptStrandedVote { replica });
         }
         if self.remaining.resumes > 0
-            && self.replicas.iter().all(|other| own.disk.passes(other.head.mark))
+            && self.replicas.iter().all(|other| own.disk.covers_mark(other.head.mark))
         {
             actions.push(Action::Resume { coordinator: replica });
         }
@@ -383,9 +384,10 @@ impl State {
         let is_forked = disk.get_ballot() == other.disk.get_ballot()
             && !other.disk.contains(disk)
             && !model.has_mutant(Mutant::ComparesLogEnds);
-        let is_behind =
-            get_end(disk) < get_end(other.disk) && other.disk.passes(other.head.mark) && !is_forked;
-        vote_count += u8::from(disk.passes(other.head.mark) && !is_behind);
+        let is_behind = get_end(disk) < get_end(other.disk)
+            && other.disk.covers_mark(other.head.mark)
+            && !is_forked;
+        vote_count += u8::from(disk.covers_mark(other.head.mark) && !is_behind);
         self.replicas[candidate].role = if is_majority(vote_count.into(), self.replicas.len()) {
             Role::Leader { log: disk.append_entry(ballot, Payload::Binding(0)) }
         } else {
@@ -465,7 +467,7 @@ impl Replica {
     fn can_vote(&self, model: &LivenessModel, ballot: Ballot) -> bool {
         !self.is_excluded
             && self.head.vote < ballot
-            && (self.disk.passes(self.head.mark)
+            && (self.disk.covers_mark(self.head.mark)
                 || !model.has_mutant(Mutant::WithholdsVoteOfOldDisk))
     }
 
@@ -474,6 +476,6 @@ impl Replica {
         !self.is_excluded
             && mark != self.head.mark
             && mark.get_ballot() >= self.head.vote
-            && mark.passes(self.head.mark)
+            && mark.covers_mark(self.head.mark)
     }
 }

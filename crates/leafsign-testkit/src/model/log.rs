@@ -87,7 +87,7 @@ impl Log {
     }
 
     /// Returns whether the log contains `mark` or ends in a higher ballot.
-    pub fn passes(self, mark: Self) -> bool {
+    pub fn covers_mark(self, mark: Self) -> bool {
         self.contains(mark) || self.get_ballot() > mark.get_ballot()
     }
 

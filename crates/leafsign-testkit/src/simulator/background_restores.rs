@@ -19,7 +19,7 @@ impl World {
     /// Adds the index of the running replica `slot` to the latest backup.
     pub fn copy_index(&mut self, slot: Slot) -> Result<(), Violation> {
         let backup = self.open_latest_backup();
-        let generation = backup.select_generation(None).expect("the backup is finished");
+        let generation = backup.select_restore_point(None).expect("the backup is finished");
         let (mark, end) = (generation.mark, generation.archive_len);
         let bytes =
             self.read_history(slot, HistoryRequest::Listing { mark, end, suspect_id: None })?;
@@ -40,7 +40,7 @@ impl World {
         self.checker.causes.may_fork = true;
         let (backup, options) = (self.open_latest_backup(), self.settings.create_storage_options());
         let directory = self.operator.backups.last().cloned();
-        let generation = backup.select_generation(None).expect("the backup is finished");
+        let generation = backup.select_restore_point(None).expect("the backup is finished");
         let obstacle = backup.find_background_obstacle(generation).expect("the backup is readable");
         assert_eq!(obstacle, None);
         let replica = self.get_replica(NodeId::Replica(slot));

@@ -61,7 +61,7 @@ impl World {
         let (backup, options) =
             (self.operator.open_backup(backup_index), self.settings.create_storage_options());
         let replica = self.get_replica(node);
-        let generation = backup.select_generation(None).expect("the backup is finished");
+        let generation = backup.select_restore_point(None).expect("the backup is finished");
         let result = backup.restore_into(generation, Arc::new(replica.disk.clone()), &options);
         result.expect("a finished backup restores");
         replica.truth.is_rolled_back = true;

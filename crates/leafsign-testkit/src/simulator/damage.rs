@@ -1,7 +1,9 @@
 //! Damage to chosen records, and the records that no replica has.
 
 use leafsign_ledger::state::BlobKind;
-use leafsign_ledger::storage::{Archive, FileSystem, Record, StorageError, parse_records_at};
+use leafsign_ledger::storage::{
+    Archive, ArchiveRecord, FileSystem, StorageError, parse_records_at,
+};
 use leafsign_protocol::operator::OperatorRequest;
 use leafsign_protocol::{Mark, Slot};
 
@@ -74,9 +76,9 @@ impl World {
             let Some(file) = disk.open_file(&Archive::format_segment_name(number))? else { break };
             bytes.extend(file.read_all()?.into_iter().skip(SEGMENT_HEADER_LEN as usize));
         }
-        let is_selected = |record: &Record| match record {
-            Record::Blob { kind, .. } => loss.blob_kind.is_some_and(|it| it as u8 == *kind),
-            record => loss.blob_kind.is_none() && matches!(record, Record::Binding(_)),
+        let is_selected = |record: &ArchiveRecord| match record {
+            ArchiveRecord::Blob { kind, .. } => loss.blob_kind.is_some_and(|it| it as u8 == *kind),
+            record => loss.blob_kind.is_none() && matches!(record, ArchiveRecord::Binding(_)),
         };
         let records =
             parse_records_at(&bytes, 0).flatten().filter(|(_, record)| is_selected(record));
@@ -167,7 +169,10 @@ impl World {
             let records = records.unwrap_or_default();
             let record = parse_records_at(&records, offset).next();
             applied.is_some_and(|applied| self.checker.history.is_ancestor(mark, applied))
-                && matches!(record, Some(Ok((_, Record::Binding(_) | Record::Blob { .. }))))
+                && matches!(
+                    record,
+                    Some(Ok((_, ArchiveRecord::Binding(_) | ArchiveRecord::Blob { .. })))
+                )
         })
     }
 
@@ -230,7 +235,7 @@ impl World {
         let archive = process.expect("it runs").workers.applier.get_archive();
         let records = archive.create_reader().read_raw(0, archive.len(), usize::MAX)?;
         for item in parse_records_at(&records, 0) {
-            if let (range, Record::Blob { kind, .. }) = item?
+            if let (range, ArchiveRecord::Blob { kind, .. }) = item?
                 && is_selected(range.start as u64, kind)
             {
                 self.flip_archive_bit(slots, range.start as u64);
@@ -269,13 +274,15 @@ impl World {
         slot: Slot,
         skipped_count: usize,
     ) -> Result<(), StorageError> {
-        self.misplace_records(slot, 1, skipped_count, |record| matches!(record, Record::Binding(_)))
+        self.misplace_records(slot, 1, skipped_count, |record| {
+            matches!(record, ArchiveRecord::Binding(_))
+        })
     }
 
     /// Overwrites every summary of `slot` with its first one. All must have one length.
     pub fn misplace_summaries(&mut self, slot: Slot) -> Result<(), StorageError> {
         self.misplace_records(slot, usize::MAX, 0, |record| {
-            matches!(record, Record::Blob { kind, .. } if *kind == BlobKind::Summary as u8)
+            matches!(record, ArchiveRecord::Blob { kind, .. } if *kind == BlobKind::Summary as u8)
         })
     }
 
@@ -285,7 +292,7 @@ impl World {
             slot,
             usize::MAX,
             0,
-            |record| matches!(record, Record::Blob { kind, .. } if *kind == BlobKind::Leaves as u8),
+            |record| matches!(record, ArchiveRecord::Blob { kind, .. } if *kind == BlobKind::Leaves as u8),
         )
     }
 
@@ -296,7 +303,7 @@ impl World {
         slot: Slot,
         max_count: usize,
         skipped_count: usize,
-        is_selected: fn(&Record) -> bool,
+        is_selected: fn(&ArchiveRecord) -> bool,
     ) -> Result<(), StorageError> {
         let replica = self.get_replica(NodeId::Replica(slot));
         let archive = replica.process.as_ref().expect("it runs").workers.applier.get_archive();

@@ -3,7 +3,9 @@
 
 use std::ops::Range;
 
-use leafsign_ledger::storage::{Archive, FileSystem, MemoryFileSystem, Record, parse_records_at};
+use leafsign_ledger::storage::{
+    Archive, ArchiveRecord, FileSystem, MemoryFileSystem, parse_records_at,
+};
 use leafsign_protocol::Slot;
 use leafsign_protocol::operator::OperatorRequest;
 
@@ -44,7 +46,7 @@ impl World {
     pub fn list_prefix_records(
         &self,
         slot: Slot,
-        is_selected: impl Fn(&Record) -> bool,
+        is_selected: impl Fn(&ArchiveRecord) -> bool,
     ) -> Vec<Range<usize>> {
         let prefix = self.read_prefix(slot);
         let records = parse_records_at(&prefix, 0).flatten();

@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use leafsign_ledger::KeyEncryptionKey;
 use leafsign_ledger::reservations::{
-    Content, ObjectName, Record, StoreMember, StoreOperation, StoreResult,
+    Content, ObjectName, StoreMember, StoreOperation, StoreRecord, StoreResult,
 };
 use leafsign_store::compute_content_etag;
 
@@ -110,7 +110,7 @@ impl Store {
         bytes.map_or(Content::Missing, |bytes| KEY_ENCRYPTION_KEY.decode_object(name, bytes))
     }
 
-    pub fn read_record(&self) -> Option<Arc<Record>> {
+    pub fn read_record(&self) -> Option<Arc<StoreRecord>> {
         match self.read_object(ObjectName::Record) {
             Content::Record(record) => Some(record),
             _ => None,
@@ -130,7 +130,7 @@ impl fmt::Display for Store {
                 write!(formatter, "[redirect of {slot} to {}, with {id:?}]", redirect.url)
             }
             Content::Record(record) => {
-                let Record { set_number, owner, nonce, .. } = &*record;
+                let StoreRecord { set_number, owner, nonce, .. } = &*record;
                 let sets = record.membership.iter().flat_map(|membership| membership.list_sets());
                 let list_indexes = |set: &[StoreMember]| Vec::from_iter(set.iter().map(|it| parse_store_index(&it.url)));
                 let (sets, is_member) = (Vec::from_iter(sets.map(list_indexes)), record.is_member());

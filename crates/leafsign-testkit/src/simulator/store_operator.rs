@@ -1,7 +1,8 @@
 //! What the operator does about the stores: refills, moves, and the configuration for a restore.
 
 use leafsign_ledger::reservations::{
-    Content, ObjectName, Record, StoreMember, StoreMembership, compute_store_ids, list_member_urls,
+    Content, ObjectName, StoreMember, StoreMembership, StoreRecord, compute_store_ids,
+    list_member_urls,
 };
 use leafsign_protocol::Appended;
 use leafsign_protocol::operator::{
@@ -165,7 +166,7 @@ impl World {
     /// Returns that of each record. No simulated cluster changes its stores below cluster version 5.
     fn list_memberships(&self) -> impl Iterator<Item = StoreMembership> {
         let first_urls = list_store_urls(self.settings.get_first_store_set());
-        let read_membership = move |record: &Record| {
+        let read_membership = move |record: &StoreRecord| {
             let first = || StoreMembership::from_set_number(record.set_number, &first_urls);
             record.membership.as_deref().cloned().unwrap_or_else(first)
         };

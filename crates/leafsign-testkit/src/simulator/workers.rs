@@ -55,7 +55,7 @@ pub struct AppliedState {
 pub struct WorkersImage {
     state: LedgerState,
     archive_len: u64,
-    generation: u64,
+    install_count: u64,
     /// The archive's length with the records of an unfinished catch-up.
     copied_len: u64,
     copy: Option<CopyProgress>,
@@ -103,7 +103,7 @@ impl Workers {
     ) -> Result<Self, ReplicaError> {
         let log_files = RaftLog::open(disk.clone(), &config.storage)?;
         let archive = Archive::open(disk.clone(), &config.storage, image.copied_len)?;
-        let parts = (log_files, (image.state, archive, image.generation));
+        let parts = (log_files, (image.state, archive, image.install_count));
         let mut workers = Self::new(config, disk, parts, rng, max_delay_ms)?;
         workers.applier.adopt_copy(image.copy, image.archive_len);
         Ok(workers)
@@ -121,7 +121,7 @@ impl Workers {
         (!self.has_failed).then(|| WorkersImage {
             state: self.applier.get_state().clone(),
             archive_len: summary.archive_len,
-            generation: summary.generation,
+            install_count: summary.install_count,
             copied_len: self.applier.get_archive().len(),
             copy: summary.copy,
         })

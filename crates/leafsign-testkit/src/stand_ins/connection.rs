@@ -22,7 +22,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
 use super::{SentBytes, StandInConfig};
 
 pub const RESEND_TIMEOUT: Duration = Duration::from_millis(1500);
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct Connection {
@@ -97,7 +97,7 @@ impl Connection {
     pub fn find_home(&self) -> Option<usize> {
         let mut slots =
             (0..self.links.len()).map(|offset| (self.preferred_slot + offset) % self.links.len());
-        slots.find(|slot| self.ready_at[*slot].is_some_and(|time| time.elapsed() < SILENCE_TIMEOUT))
+        slots.find(|slot| self.ready_at[*slot].is_some_and(|time| time.elapsed() < IDLE_TIMEOUT))
     }
 
     /// Sends `command` to the home replica, if there is one, and returns its sequence number.

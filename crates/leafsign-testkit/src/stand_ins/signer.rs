@@ -39,7 +39,7 @@ pub async fn run_stand_in(
     connection.job_capacity = JOB_CAPACITY;
     let fencing_token = open_session(&mut connection).await?;
     let config = &shared.config;
-    let mut stand_in = StandIn {
+    let mut signer = StubSigner {
         index,
         keys: KeyDistribution::new(config.key_count, DEFAULT_SKEW, config.hot_key_period),
         expected_key: match config.traffic.request_style {
@@ -61,30 +61,29 @@ pub async fn run_stand_in(
     let mut current_demand = *demand.borrow_and_update();
     let timer = sleep_until(Instant::now());
     tokio::pin!(timer);
-    while current_demand != Demand::Stop || stand_in.outstanding_count > 0 {
+    while current_demand != Demand::Stop || signer.outstanding_count > 0 {
         tokio::select! {
-            outcome = stand_in.connection.receive_outcome() => {
+            outcome = signer.connection.receive_outcome() => {
                 if let Some((sequence, outcome)) = outcome? {
-                    stand_in.handle_outcome(sequence, outcome).await?;
+                    signer.handle_outcome(sequence, outcome).await?;
                 }
             }
-            () = &mut timer => timer.as_mut().reset(stand_in.submit_batches(current_demand)),
+            () = &mut timer => timer.as_mut().reset(signer.submit_batches(current_demand)),
             Ok(()) = demand.changed() => {
                 current_demand = *demand.borrow_and_update();
-                stand_in.next_arrival_at = Instant::now() + stand_in.draw_interval(current_demand);
+                signer.next_arrival_at = Instant::now() + signer.draw_interval(current_demand);
                 timer.as_mut().reset(Instant::now());
             }
         }
     }
-    let command =
-        SignerCommand::CloseSession { session_id: stand_in.connection.evidence.session_id };
-    stand_in
+    let command = SignerCommand::CloseSession { session_id: signer.connection.evidence.session_id };
+    signer
         .connection
         .call(command, |outcome| matches!(outcome, Outcome::SessionClosed).then_some(()))
         .await
 }
 
-struct StandIn {
+struct StubSigner {
     shared: Arc<Shared>,
     connection: Connection,
     fencing_token: FencingToken,
@@ -120,7 +119,7 @@ struct Request {
     scheduled_at: Instant,
 }
 
-impl StandIn {
+impl StubSigner {
     /// Submits what is due, and returns when to call it again.
     fn submit_batches(&mut self, demand: Demand) -> Instant {
         let (now, home) = (Instant::now(), self.connection.find_home());

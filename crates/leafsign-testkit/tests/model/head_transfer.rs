@@ -5,7 +5,7 @@ use leafsign_testkit::model::head_transfer::{
 
 use crate::define_model_tests;
 
-const BOUNDS: Bounds = Bounds { writes: 2, reservations: 3, emptied_stores: 1, new_ids: 1 };
+const BOUNDS: Bounds = Bounds { writes: 2, intents: 3, emptied_stores: 1, new_ids: 1 };
 const BASE: Config = Config { store_count: 3, has_late_creation: false, bounds: BOUNDS };
 
 define_model_tests! {
@@ -14,11 +14,11 @@ define_model_tests! {
         (BASE),
     ]
     deep: [
-        (Config { bounds: Bounds { reservations: 4, emptied_stores: 2, ..BOUNDS }, ..BASE }),
+        (Config { bounds: Bounds { intents: 4, emptied_stores: 2, ..BOUNDS }, ..BASE }),
     ]
     counterexamples: [
         catches_copy_before_release: (BASE, CopiesBeforeRelease) => SINGLE_HEAD,
-        catches_head_without_reservation: (BASE, AcceptsWithoutReservation) => MONOTONIC_HEAD,
+        catches_head_without_intent: (BASE, AcceptsWithoutIntent) => MONOTONIC_HEAD,
         catches_ignored_nonce: (BASE, IgnoresNonce) => MONOTONIC_HEAD,
         catches_repeated_nonce: (BASE, RepeatsNonce) => MONOTONIC_HEAD,
         shows_limit_of_late_creation: (Config { has_late_creation: true, ..BASE }) => MONOTONIC_HEAD,

@@ -21,8 +21,8 @@ const MOVE_AND_LOSS: Bounds = Bounds { moves: 1, ..REFILL };
 
 /// Moves from one store to three, two of which are then filled and claimed by a restore.
 const RESTORE_DURING_FILL: &[Action] = &[
-    Action::WritePlaceholder { epoch: 0, store: 1 },
-    Action::WritePlaceholder { epoch: 0, store: 2 },
+    Action::WriteStub { epoch: 0, store: 1 },
+    Action::WriteStub { epoch: 0, store: 2 },
     Action::BeginWrite { epoch: 0, purpose: Purpose::Retire },
     Action::WriteRecord { write: 0, store: 0 },
     Action::FinishWrite { write: 0 },
@@ -33,8 +33,8 @@ const RESTORE_DURING_FILL: &[Action] = &[
     Action::Claim { epoch: 1, store: 1 },
 ];
 const FINISH_MOVE: &[Action] = &[
-    Action::WritePlaceholder { epoch: 0, store: 1 },
-    Action::WritePlaceholder { epoch: 0, store: 2 },
+    Action::WriteStub { epoch: 0, store: 1 },
+    Action::WriteStub { epoch: 0, store: 2 },
     Action::BeginWrite { epoch: 0, purpose: Purpose::Retire },
     Action::WriteRecord { write: 0, store: 0 },
     Action::FinishWrite { write: 0 },
@@ -43,10 +43,10 @@ const FINISH_MOVE: &[Action] = &[
     Action::WriteRecord { write: 1, store: 2 },
     Action::FinishWrite { write: 1 },
 ];
-/// The third new store keeps its placeholder.
+/// The third new store keeps its stub record.
 const FILL_MAJORITY: &[Action] = &[
-    Action::WritePlaceholder { epoch: 0, store: 1 },
-    Action::WritePlaceholder { epoch: 0, store: 2 },
+    Action::WriteStub { epoch: 0, store: 1 },
+    Action::WriteStub { epoch: 0, store: 2 },
     Action::BeginWrite { epoch: 0, purpose: Purpose::Retire },
     Action::WriteRecord { write: 0, store: 0 },
     Action::FinishWrite { write: 0 },
@@ -55,7 +55,7 @@ const FILL_MAJORITY: &[Action] = &[
     Action::FinishWrite { write: 1 },
 ];
 const FILL_ONE_STORE: &[Action] = &[
-    Action::WritePlaceholder { epoch: 0, store: 3 },
+    Action::WriteStub { epoch: 0, store: 3 },
     Action::BeginWrite { epoch: 0, purpose: Purpose::Retire },
     Action::WriteRecord { write: 0, store: 0 },
     Action::WriteRecord { write: 0, store: 1 },
@@ -95,8 +95,8 @@ define_model_tests! {
         (create_config(THREE_STORES, Bounds { restores: 2, ..REFILL })),
     ]
     counterexamples: [
-        catches_move_without_placeholders:
-            (create_config(ALL_REPLACED, MOVE), OmitsPlaceholders) => RESTORABLE,
+        catches_move_without_stubs:
+            (create_config(ALL_REPLACED, MOVE), OmitsStubs) => RESTORABLE,
         catches_inheritance_without_retirement:
             (create_config(TO_ONE_STORE, MOVE), InheritsWithoutRetirement) => LOWER_LEAVES,
         catches_inheritance_into_empty_store:

@@ -298,7 +298,7 @@ fn catches_a_lost_key_that_is_created_again() {
 
 #[test]
 fn catches_a_released_head_that_is_accepted_twice() {
-    let mutant = Mutant::AcceptsHeadWithoutReservation;
+    let mutant = Mutant::AcceptsHeadWithoutIntent;
     assert_caught(mutant, Property::Reservation, create_settings(), |world| {
         world.inject_fault(Fault::TakeSnapshot);
         world.inject_fault(Fault::MoveStores(2));

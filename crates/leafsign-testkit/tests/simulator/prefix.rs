@@ -1,7 +1,7 @@
 //! Records without anchors that a misdirected write has replaced before their verification.
 
 use leafsign_ledger::state::BlobKind;
-use leafsign_ledger::storage::Record;
+use leafsign_ledger::storage::ArchiveRecord;
 use leafsign_protocol::Slot;
 use leafsign_protocol::mutants::Mutant;
 use leafsign_protocol::operator::{OperatorError, OperatorRequest};
@@ -45,7 +45,11 @@ fn fill_prefix(world: &mut World) -> Outcome<(Vec<Request>, Vec<u8>)> {
 
 /// Overwrites the selected record at each of a replica's `indexes` with the one before it, and makes
 /// every replica index and verify its archive again.
-fn misplace_records(world: &mut World, indexes: [&[usize]; 3], is_selected: fn(&Record) -> bool) {
+fn misplace_records(
+    world: &mut World,
+    indexes: [&[usize]; 3],
+    is_selected: fn(&ArchiveRecord) -> bool,
+) {
     let (prefix, ranges) =
         (world.read_prefix(Slot(0)), world.list_prefix_records(Slot(0), is_selected));
     for (slot, indexes) in world.list_slots().into_iter().zip(indexes) {
@@ -61,12 +65,12 @@ fn misplace_records(world: &mut World, indexes: [&[usize]; 3], is_selected: fn(&
     }
 }
 
-fn is_binding(record: &Record) -> bool {
-    matches!(record, Record::Binding(_))
+fn is_binding(record: &ArchiveRecord) -> bool {
+    matches!(record, ArchiveRecord::Binding(_))
 }
 
-fn is_blob<const KIND: u8>(record: &Record) -> bool {
-    matches!(record, Record::Blob { kind, .. } if *kind == KIND)
+fn is_blob<const KIND: u8>(record: &ArchiveRecord) -> bool {
+    matches!(record, ArchiveRecord::Blob { kind, .. } if *kind == KIND)
 }
 
 fn assert_repaired(world: &mut World, requests: &[Request], expected: &[u8]) -> Outcome {
@@ -77,7 +81,7 @@ fn assert_repaired(world: &mut World, requests: &[Request], expected: &[u8]) -> 
     assert_signed(world, requests)
 }
 
-fn assert_repairs(indexes: [&[usize]; 3], is_selected: fn(&Record) -> bool) {
+fn assert_repairs(indexes: [&[usize]; 3], is_selected: fn(&ArchiveRecord) -> bool) {
     assert_passes(&create_prefix_settings(), |world| {
         let (requests, expected) = fill_prefix(world)?;
         misplace_records(world, indexes, is_selected);

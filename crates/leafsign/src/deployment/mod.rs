@@ -65,7 +65,7 @@ pub struct Report {
     pub issued: Vec<String>,
     pub revoked: Vec<String>,
     /// Whether every earlier certificate is revoked, because the authority is a restored copy.
-    pub is_new_generation: bool,
+    pub is_new_series: bool,
 }
 
 /// Writes or updates `output_directory`. The authority's secrets are created once, and never replaced.
@@ -84,7 +84,7 @@ pub fn write_deployment(
     if !spec.has_version_4_layout() || HeadPlacement::load(output_directory)?.is_some() {
         spec.get_head_placement().save(output_directory)?;
     }
-    let is_new_generation = registry.merge_output(output_directory)?;
+    let is_new_series = registry.merge_output(output_directory)?;
     let nodes = spec.list_nodes().map(|node| (node.role, &*node.name, &*node.certificate_hosts));
     let identities: Vec<_> =
         nodes.chain(OPERATORS.map(|(role, name)| (role, name, &[][..]))).collect();
@@ -93,7 +93,7 @@ pub fn write_deployment(
     revoked.extend(changes.replaced_node.map(String::from));
     registry.revoke_certificates(&revoked)?;
     let revoked = Vec::from_iter(revoked);
-    let mut report = Report { issued: Vec::new(), revoked, is_new_generation };
+    let mut report = Report { issued: Vec::new(), revoked, is_new_series };
 
     for &(role, name, hosts) in &identities {
         let directory = output_directory.join(name);

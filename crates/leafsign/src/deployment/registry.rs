@@ -26,9 +26,9 @@ pub const AUTHORITY_DIRECTORY: &str = "authority";
 pub const KEY_ENCRYPTION_KEY_FILE: &str = "key-encryption.key";
 const CERTIFICATE_FILE: &str = "ca.pem";
 const KEY_FILE: &str = "ca.key";
-const RECORD_FILE: &str = "issued.toml";
-/// Version 1 has no `generation`.
-const RECORD_VERSION: u32 = 2;
+const REGISTRY_FILE: &str = "issued.toml";
+/// Version 1 has no `series`.
+const REGISTRY_VERSION: u32 = 2;
 /// Starts a comment in the nodes' `ca.pem`, which shows a restored authority what it has forgotten.
 const ISSUED_COUNT_PREFIX: &str = "# issued certificates: ";
 
@@ -37,17 +37,18 @@ pub struct Registry {
     pub ca_certificate: String,
     directory: PathBuf,
     authority: Authority,
-    record: Record,
+    contents: RegistryFile,
     _lock: File,
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Record {
+struct RegistryFile {
     version: u32,
     /// See [`RevokedCertificates`]: 0, or the Unix time in milliseconds of the latest restore.
     #[serde(default)]
-    generation: u64,
+    #[serde(rename = "generation")]
+    series: u64,
     ledgers: Vec<String>,
     certificates: Vec<IssuedCertificate>,
 }
@@ -61,11 +62,11 @@ struct IssuedCertificate {
     is_revoked: bool,
 }
 
-impl Record {
+impl RegistryFile {
     fn list_revoked_certificates(&self) -> RevokedCertificates {
         let revoked = self.certificates.iter().filter(|issued| issued.is_revoked);
         let serial_numbers = revoked.map(|issued| issued.serial_number.clone()).collect();
-        RevokedCertificates { generation: self.generation, serial_numbers, ..Default::default() }
+        RevokedCertificates { series: self.series, serial_numbers, ..Default::default() }
     }
 
     fn count_issued_certificates(&self) -> usize {
@@ -94,16 +95,16 @@ impl Registry {
             let key = Zeroizing::new(hex::encode(&generate_secret()[..]) + "\n");
             create_file(&staging.path().join(KEY_ENCRYPTION_KEY_FILE), &key, SECRET_MODE)?;
         }
-        let record = Record {
-            version: RECORD_VERSION,
-            generation: 0,
+        let contents = RegistryFile {
+            version: REGISTRY_VERSION,
+            series: 0,
             ledgers: vec![],
             certificates: vec![],
         };
         for (name, contents) in [
             (CERTIFICATE_FILE, &pem.certificate),
             (KEY_FILE, &pem.key),
-            (RECORD_FILE, &toml::to_string(&record)?),
+            (REGISTRY_FILE, &toml::to_string(&contents)?),
         ] {
             create_file(&staging.path().join(name), contents, SECRET_MODE)?;
         }
@@ -120,18 +121,18 @@ impl Registry {
             certificate: read_text(&directory.join(CERTIFICATE_FILE))?,
             key: read_text(&directory.join(KEY_FILE))?.into(),
         };
-        let record: Record = load_toml(&directory.join(RECORD_FILE))?;
+        let contents: RegistryFile = load_toml(&directory.join(REGISTRY_FILE))?;
         ensure!(
-            (1..=RECORD_VERSION).contains(&record.version),
-            "{RECORD_FILE} has version {}; expected 1 to {RECORD_VERSION}",
-            record.version
+            (1..=REGISTRY_VERSION).contains(&contents.version),
+            "{REGISTRY_FILE} has version {}; expected 1 to {REGISTRY_VERSION}",
+            contents.version
         );
         let mut authority = Authority::from_pem(&pem).with_context(describe)?;
-        authority.revoked = record.list_revoked_certificates();
+        authority.revoked = contents.list_revoked_certificates();
         Ok(Self {
             authority,
             ca_certificate: pem.certificate,
-            record: Record { version: RECORD_VERSION, ..record },
+            contents: RegistryFile { version: REGISTRY_VERSION, ..contents },
             directory,
             _lock: lock,
         })
@@ -139,7 +140,7 @@ impl Registry {
 
     /// Adds the revocations that the nodes' files in `output_directory` list, since this authority
     /// may be an old copy. If those files are gone, or show a certificate that is not on record,
-    /// it starts a new generation, which revokes every earlier certificate, and returns true.
+    /// it starts a new series, which revokes every earlier certificate, and returns true.
     pub fn merge_output(&mut self, output_directory: &Path) -> anyhow::Result<bool> {
         let mut revocations =
             parse_revocations(&self.format_trust_file()?).map_err(anyhow::Error::msg)?;
@@ -152,13 +153,13 @@ impl Registry {
                 && revocations.merge(&listed)
             {
                 certificates.extend(parse_certificate(&certificate));
-                if listed.generation >= self.record.generation {
+                if listed.series >= self.contents.series {
                     listed_count = listed_count.max(parse_issued_count(&trust).unwrap_or(0));
                 }
             }
         }
-        let has_forgotten = listed_count > self.record.count_issued_certificates();
-        let issued = &mut self.record.certificates;
+        let has_forgotten = listed_count > self.contents.count_issued_certificates();
+        let issued = &mut self.contents.certificates;
         let is_unknown = |info: &CertificateInfo| {
             let serial_number = hex::encode(&info.serial_number);
             !info.is_revoked(&revocations)
@@ -169,29 +170,29 @@ impl Registry {
             || certificates.iter().any(is_unknown);
         if is_restored {
             let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-            revocations.generation = now_ms.max(revocations.generation + 1);
+            revocations.series = now_ms.max(revocations.series + 1);
         }
-        let is_new_generation = revocations.generation > self.record.generation;
+        let is_new_series = revocations.series > self.contents.series;
         let mut unrecorded_numbers = revocations.serial_numbers.clone();
         for entry in issued.iter_mut() {
             let serial_number = entry.serial_number.clone();
             unrecorded_numbers.remove(&serial_number);
-            let id = CertificateId { generation: self.record.generation, serial_number };
+            let id = CertificateId { series: self.contents.series, serial_number };
             entry.is_revoked = revocations.contains(&id);
         }
-        unrecorded_numbers.into_iter().for_each(|number| self.record.add_revocation(number));
-        self.record.generation = revocations.generation;
+        unrecorded_numbers.into_iter().for_each(|number| self.contents.add_revocation(number));
+        self.contents.series = revocations.series;
         self.save_record()?;
-        Ok(is_new_generation)
+        Ok(is_new_series)
     }
 
     /// Returns the replicas' addresses as of the previous run; empty before the first.
     pub fn get_ledger_addresses(&self) -> &[String] {
-        &self.record.ledgers
+        &self.contents.ledgers
     }
 
     pub fn set_ledger_addresses(&mut self, addresses: Vec<String>) -> anyhow::Result<()> {
-        self.record.ledgers = addresses;
+        self.contents.ledgers = addresses;
         self.save_record()
     }
 
@@ -205,7 +206,7 @@ impl Registry {
             };
             info.hosts == hosts
                 && !info.is_revoked(&self.authority.revoked)
-                && self.record.certificates.iter().any(is_match)
+                && self.contents.certificates.iter().any(is_match)
         })
     }
 
@@ -220,24 +221,24 @@ impl Registry {
         let pem = self.authority.issue_certificate(role, name, hosts, validity)?;
         let serial_number = hex::encode(parse_certificate(&pem.certificate)?.serial_number);
         let issued = IssuedCertificate { name: name.to_owned(), serial_number, is_revoked: false };
-        self.record.certificates.push(issued);
+        self.contents.certificates.push(issued);
         self.save_record()?;
         Ok(pem)
     }
 
     /// Returns the names that have a certificate that is not revoked.
     pub fn list_holders(&self) -> BTreeSet<String> {
-        let valid = self.record.certificates.iter().filter(|issued| !issued.is_revoked);
+        let valid = self.contents.certificates.iter().filter(|issued| !issued.is_revoked);
         valid.map(|issued| issued.name.clone()).collect()
     }
 
     /// Revokes every certificate of `names`, even one that this copy of the authority does not know.
     pub fn revoke_certificates(&mut self, names: &BTreeSet<String>) -> anyhow::Result<()> {
-        for issued in &mut self.record.certificates {
+        for issued in &mut self.contents.certificates {
             issued.is_revoked |= names.contains(&issued.name);
         }
         for name in names {
-            self.record.add_revocation(self.authority.create_certificate_id(name).serial_number);
+            self.contents.add_revocation(self.authority.create_certificate_id(name).serial_number);
         }
         self.save_record()
     }
@@ -246,7 +247,7 @@ impl Registry {
     pub fn format_trust_file(&self) -> anyhow::Result<String> {
         let revoked = self.authority.revoked.serial_numbers.iter();
         let serial_numbers: Vec<_> = revoked.map(hex::decode).collect::<Result<_, _>>()?;
-        let issued_count = self.record.count_issued_certificates();
+        let issued_count = self.contents.count_issued_certificates();
         let revocation_list = self.authority.issue_revocation_list(&serial_numbers)?;
         Ok(format!(
             "{}\n{ISSUED_COUNT_PREFIX}{issued_count}\n{revocation_list}",
@@ -255,9 +256,9 @@ impl Registry {
     }
 
     fn save_record(&mut self) -> anyhow::Result<()> {
-        self.authority.revoked = self.record.list_revoked_certificates();
-        let contents = toml::to_string(&self.record)?;
-        replace_file(&self.directory.join(RECORD_FILE), &contents, SECRET_MODE)
+        self.authority.revoked = self.contents.list_revoked_certificates();
+        let contents = toml::to_string(&self.contents)?;
+        replace_file(&self.directory.join(REGISTRY_FILE), &contents, SECRET_MODE)
     }
 }
 

@@ -6,13 +6,14 @@ mod leaf_hashes;
 mod lost_records;
 mod partial_copies;
 
+use leafsign_ledger::storage::ArchiveRecord as Record;
 use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use futures_util::future::{join_all, try_join_all};
-use leafsign_ledger::storage::{Record, parse_records_at};
+use leafsign_ledger::storage::{ArchiveRecord, parse_records_at};
 use leafsign_protocol::admin::{TeamSpec, TeamUpdate};
 use leafsign_protocol::audit::{AuditQuery, AuditRecord};
 use leafsign_protocol::http::CreateKeyBody;
@@ -101,7 +102,7 @@ fn scrub_repairs_a_record_that_another_has_overwritten() {
         let mut records = parse_records_at(stream, 0).map(Result::unwrap);
         let (range, _) = records
             .find(
-                |(_, record)| matches!(record, Record::Binding(it) if it.request_id == request_id),
+                |(_, record)| matches!(record, ArchiveRecord::Binding(it) if it.request_id == request_id),
             )
             .unwrap();
         ((SEGMENT_HEADER_LEN + range.start) as u64, stream[range].to_vec())
@@ -238,7 +239,7 @@ fn backup_passes_a_record_that_no_replica_has_and_adds_it_after_its_repair() {
     recorded.sign_round();
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().display();
-    wait_until("a generation is saved", || {
+    wait_until("a restore point is saved", || {
         let output = recorded.run_shell(&format!("! leafsign cluster backup --output {path} 2>&1"));
         output.contains("is saved and can be restored, but lacks").then_some(())
     });
@@ -249,7 +250,7 @@ fn backup_passes_a_record_that_no_replica_has_and_adds_it_after_its_repair() {
     let node = &recorded.fixture.cluster.ledgers[0];
     // `flip_binding_bit` has changed the first letter.
     flip_binding_bit(node, "sound-0-7");
-    wait_until("a generation has the record", || {
+    wait_until("a restore point has the record", || {
         let output =
             recorded.run_shell(&format!("leafsign cluster backup --output {path} 2>&1 || true"));
         output.contains("backed up to").then_some(())

@@ -53,7 +53,7 @@ fn finds_and_repairs_a_flipped_bit_in_an_old_record() {
     let binding_count = verify_backup(&recorded, "backup")["binding_count"].clone();
     assert!(binding_count.as_u64() >= Some(100));
 
-    // The second generation may have merged the first one's piece into a longer one, which sorts last.
+    // The second restore point may have merged the first one's piece into a longer one, which sorts last.
     flip_bit(&directory, "archive-0000000000000000-");
     let (verify, restore) = ("leafsign cluster verify-backup", format!("{RESTORE} --data-dir new"));
     recorded.assert_failure(&format!("{verify} --backup backup"), "is corrupt");
@@ -81,7 +81,7 @@ fn finds_and_repairs_a_flipped_bit_in_an_old_record() {
 }
 
 #[test]
-fn reads_the_latest_generation_without_its_manifest() {
+fn reads_the_latest_restore_point_without_its_manifest() {
     let mut recorded = RecordedCluster::start();
     run_backup(&recorded, "backup");
     recorded.sign_round();
@@ -141,7 +141,7 @@ fn backs_up_to_a_bucket() {
 }
 
 #[test]
-fn backup_without_permission_to_delete_warns_and_adds_one_generation() {
+fn backup_without_permission_to_delete_warns_and_adds_one_restore_point() {
     let (mut recorded, server) = (RecordedCluster::start(), S3Server::start());
     let proxy = FaultProxy::start(&server);
     let url = proxy.get_store_url("backup");

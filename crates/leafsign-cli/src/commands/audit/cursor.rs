@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use leafsign_client::Client;
 use leafsign_protocol::audit::{
-    AuditHead, AuditHistory, AuditPage, AuditQuery, RestorePoint, find_divergence,
+    AuditHead, AuditHistory, AuditPage, AuditQuery, RestoreBoundary, find_divergence,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +32,7 @@ pub struct RestoreOptions {
 pub struct AuditCursor {
     version: u32,
     origin: String,
-    restores: Vec<RestorePoint>,
+    restores: Vec<RestoreBoundary>,
     cursor: u64,
     /// Of those records. It is unknown from a gap until the end of the log.
     head: Option<AuditHead>,
@@ -108,9 +108,9 @@ impl AuditCursor {
             self.origin
         );
         let divergence = find_divergence(&self.restores, restores).cloned();
-        if let Some(point) = divergence.filter(|point| point.cursor < self.cursor) {
-            if self.head != Some(point.head) {
-                let loss = self.describe_loss(&point, restores.last());
+        if let Some(boundary) = divergence.filter(|boundary| boundary.cursor < self.cursor) {
+            if self.head != Some(boundary.head) {
+                let loss = self.describe_loss(&boundary, restores.last());
                 ensure!(
                     accepts_restore,
                     "{loss}. Keep your copy, which may be the only record of those signatures. Then \
@@ -118,7 +118,7 @@ impl AuditCursor {
                 );
                 eprintln!("warning: {loss}; going on from there");
             }
-            (self.cursor, self.head) = (point.cursor, Some(point.head));
+            (self.cursor, self.head) = (boundary.cursor, Some(boundary.head));
         }
         ensure!(self.cursor <= *end_cursor, "the log ends before the cursor. {NO_RESTORE_ADVICE}");
         self.restores.clone_from(restores);
@@ -139,14 +139,18 @@ impl AuditCursor {
         Ok(())
     }
 
-    fn describe_loss(&self, point: &RestorePoint, last_restore: Option<&RestorePoint>) -> String {
-        let kept_count = point.head.record_count;
+    fn describe_loss(
+        &self,
+        boundary: &RestoreBoundary,
+        last_restore: Option<&RestoreBoundary>,
+    ) -> String {
+        let kept_count = boundary.head.record_count;
         let lost_count = self.head.map(|head| head.record_count.saturating_sub(kept_count));
         format!(
             "a restore{} has replaced the history behind the cursor: the ledger keeps the first \
              {kept_count} records (hash {}), and has lost the {}that were read after them",
             last_restore.map(|it| format!(" at {}", format_time(it.time_ms))).unwrap_or_default(),
-            hex::encode(point.head.hash),
+            hex::encode(boundary.head.hash),
             lost_count.map_or("ones ".into(), |count| format!("{count} "))
         )
     }
@@ -198,14 +202,15 @@ mod tests {
     use super::*;
 
     /// Each record takes ten bytes.
-    fn create_point(epoch: &str, record_count: u64) -> RestorePoint {
+    fn create_boundary(epoch: &str, record_count: u64) -> RestoreBoundary {
         let head = AuditHead { record_count, hash: [record_count as u8; 32] };
-        RestorePoint { epoch: epoch.into(), time_ms: 0, cursor: 10 * record_count, head }
+        RestoreBoundary { epoch: epoch.into(), time_ms: 0, cursor: 10 * record_count, head }
     }
 
     fn create_end(record_count: u64, restores: &[(&str, u64)]) -> LogEnd {
-        let RestorePoint { cursor: end_cursor, head, .. } = create_point("", record_count);
-        let restores = restores.iter().map(|(epoch, count)| create_point(epoch, *count)).collect();
+        let RestoreBoundary { cursor: end_cursor, head, .. } = create_boundary("", record_count);
+        let restores =
+            restores.iter().map(|(epoch, count)| create_boundary(epoch, *count)).collect();
         LogEnd { head, history: AuditHistory { origin: "origin".into(), end_cursor, restores } }
     }
 

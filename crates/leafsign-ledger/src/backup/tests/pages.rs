@@ -20,7 +20,7 @@ fn commit_records(backup: &mut Backup, max_len: usize, cluster_version: u32, wal
     backup
         .commit_checkpoint(&Checkpoint { archive_len, wall_time_ms, state, ..checkpoint })
         .unwrap();
-    backup.remove_expired_generations(1).unwrap();
+    backup.remove_expired_restore_points(1).unwrap();
 }
 
 /// Runs a continuous backup for 40 days, and returns its directory and its cache.
@@ -29,9 +29,9 @@ fn run_continuous_backup() -> (MemoryFileSystem, ManifestCache) {
     for day in 1..=40 {
         let mut backup = open_paged_backup(&disk, cache);
         backup.remove_unfinished_objects().unwrap();
-        // The first generations are from before the upgrade.
+        // The first restore points are from before the upgrade.
         commit_records(&mut backup, day * 2500, if day < 12 { 4 } else { 5 }, day as u64 * DAY_MS);
-        assert_eq!(restore_generation(&disk, None).unwrap(), backup.get_archive_len());
+        assert_eq!(restore_restore_point(&disk, None).unwrap(), backup.get_archive_len());
         let has_page = disk.list_files().unwrap().iter().any(|name| name.starts_with("index-"));
         assert_eq!(has_page, day >= 12);
         cache = backup.close();
@@ -51,7 +51,7 @@ fn lists_only_the_pieces_after_the_pages_and_leaves_no_other_object() {
     let backup = open_paged_backup(&disk, cache);
     assert_eq!(backup.listed_offset, STREAM.len() as u64 / PAGE_LEN * PAGE_LEN);
     assert!(backup.names.iter().filter_map(|name| Piece::parse_name(name)).count() <= 4);
-    assert!(backup.select_generation(None).unwrap().pieces.len() <= 4);
+    assert!(backup.select_restore_point(None).unwrap().pieces.len() <= 4);
     assert_eq!(backup.list_needed_names(0), BTreeSet::from_iter(disk.list_files().unwrap()));
 }
 
@@ -64,7 +64,7 @@ fn finds_repairs_and_keeps_a_piece_that_it_has_not_listed() {
     assert_eq!(scrub_whole_backup(&backup).pieces, [piece].into());
     assert!(backup.repair_piece(piece, STREAM[..SEGMENT_LEN as usize].to_vec()).unwrap());
     commit_records(&mut backup, STREAM.len(), 5, 41 * DAY_MS);
-    assert_eq!(restore_generation(&disk, None).unwrap(), STREAM.len() as u64);
+    assert_eq!(restore_restore_point(&disk, None).unwrap(), STREAM.len() as u64);
 }
 
 #[test]
@@ -82,7 +82,7 @@ fn restores_without_a_page_and_writes_it_again() {
             true => disk.remove_file(&page.get_name()).unwrap(),
             false => assert!(disk.flip_bit(&page.get_name(), 9)),
         }
-        assert_eq!(restore_generation(&disk, None).unwrap(), STREAM.len() as u64);
+        assert_eq!(restore_restore_point(&disk, None).unwrap(), STREAM.len() as u64);
         let mut backup = open_paged_backup(&disk, ManifestCache::default());
         assert_eq!(scrub_whole_backup(&backup).pages, [page].into());
         backup.write_page(page).unwrap();
@@ -98,7 +98,7 @@ fn gives_replaced_records_a_new_page_and_keeps_the_earlier_one() {
     let pair = ranges.windows(2).find(|pair| pair[0].len() == pair[1].len()).unwrap();
     assert!(backup.replace_records(pair[1].start as u64, &STREAM[pair[0].clone()]).unwrap());
     commit_records(&mut backup, STREAM.len(), 5, 41 * DAY_MS);
-    assert_eq!(restore_generation(&disk, Some(40)).unwrap(), STREAM.len() as u64);
+    assert_eq!(restore_restore_point(&disk, Some(40)).unwrap(), STREAM.len() as u64);
     let backup = open_paged_backup(&disk, ManifestCache::default());
     let range = pair[1].start as u64..pair[1].end as u64;
     assert!(backup.read_unverified_range(range).unwrap() == STREAM[pair[0].clone()]);

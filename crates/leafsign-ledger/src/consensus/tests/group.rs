@@ -183,11 +183,11 @@ impl Group {
     pub fn sync_disk(&mut self, index: usize, max_count: usize) {
         let Process { raft, disk, unsynced, completions, .. } = &mut self.processes[index];
         for output in unsynced.drain(..max_count.min(unsynced.len())) {
-            let (entries, log_generation) = match output {
-                Output::Append { entry, log_generation } => (vec![entry], log_generation),
-                Output::Replace { next_index, entries, log_generation } => {
+            let (entries, truncation_count) = match output {
+                Output::Append { entry, truncation_count } => (vec![entry], truncation_count),
+                Output::Replace { next_index, entries, truncation_count } => {
                     disk.entries.truncate(next_index as usize);
-                    (entries, log_generation)
+                    (entries, truncation_count)
                 }
                 Output::Reset { next_index } => {
                     disk.entries.truncate(next_index as usize);
@@ -195,7 +195,7 @@ impl Group {
                 }
                 output => unreachable!("{output:?} is no write to the log"),
             };
-            completions.extend(entries.last().map(|entry| (log_generation, entry.mark)));
+            completions.extend(entries.last().map(|entry| (truncation_count, entry.mark)));
             for entry in entries {
                 assert!(entry.follows(disk.entries.last().map(|last| last.mark)));
                 self.synced.insert((raft.get_id().slot, entry.mark));
@@ -206,10 +206,10 @@ impl Group {
 
     /// Reports the oldest finished sync, and returns whether there was one.
     pub fn report_sync(&mut self, index: usize) -> bool {
-        let Some((generation, mark)) = self.processes[index].completions.pop_front() else {
+        let Some((truncation_count, mark)) = self.processes[index].completions.pop_front() else {
             return false;
         };
-        self.call_raft(index, |raft, _| raft.handle_sync(generation, mark));
+        self.call_raft(index, |raft, _| raft.handle_sync(truncation_count, mark));
         true
     }
 

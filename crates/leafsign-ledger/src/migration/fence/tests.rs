@@ -38,7 +38,7 @@ impl Harness {
         };
         for (url, head_url) in [("used", "used"), ("named", "linked"), ("linked", "linked")] {
             let store_id = compute_store_id(url);
-            let record = Record {
+            let record = StoreRecord {
                 origin: ORIGIN,
                 store_id,
                 store_ids: [store_id].into(),
@@ -46,7 +46,7 @@ impl Harness {
                 keys: vec![RecordedKey::from_ceiling(CeilingId::from_public_key(b"key"), 7)],
                 head_urls: vec![head_url.into()],
                 format: RecordFormat::from_cluster_version(3),
-                ..Record::default()
+                ..StoreRecord::default()
             };
             harness.put(ObjectName::Record, url, Content::Record(record.into()));
             harness.put(ObjectName::Head(0), url, Content::Head(create_head(url)));
@@ -172,7 +172,7 @@ fn leaves_the_objects_of_another_cluster_and_of_a_later_epoch() {
         let mut harness = Harness::new();
         let store_id = compute_store_id("named");
         let format = RecordFormat::from_cluster_version(3);
-        let record = Record { origin, owner, store_id, format, ..Record::default() };
+        let record = StoreRecord { origin, owner, store_id, format, ..StoreRecord::default() };
         let vote = Ballot { term: Term { epoch: owner, number: 0 }, ..VOTE };
         harness.put(ObjectName::Record, "named", Content::Record(record.into()));
         let head = Head { origin, vote, ..create_head("named") };

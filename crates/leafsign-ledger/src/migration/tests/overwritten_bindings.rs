@@ -92,7 +92,7 @@ impl RetriedDirectory {
 
 fn list_bindings(records: &[u8]) -> Vec<(Range<usize>, BindingRecord)> {
     let bindings = parse_records_at(records, 0).filter_map(|item| match item.unwrap() {
-        (range, Record::Binding(binding)) => Some((range, binding)),
+        (range, ArchiveRecord::Binding(binding)) => Some((range, binding)),
         _ => None,
     });
     bindings.collect()

@@ -8,7 +8,7 @@
 use leafsign_protocol::{KeyId, TeamId};
 
 use super::entry::SignRequest;
-use crate::storage::{Archive, Record, StorageError, parse_records_at};
+use crate::storage::{Archive, ArchiveRecord, StorageError, parse_records_at};
 
 pub struct ReleasedTail {
     /// The archive's length at the checkpoint.
@@ -34,7 +34,7 @@ impl ReleasedTail {
     ) -> Result<bool, StorageError> {
         let records = self.records.get((offset - self.start_offset) as usize..).unwrap_or_default();
         match parse_records_at(records, offset).next() {
-            Some(Ok((_, Record::Binding(binding)))) => Ok(binding.team_id == team_id.0
+            Some(Ok((_, ArchiveRecord::Binding(binding)))) => Ok(binding.team_id == team_id.0
                 && binding.key_id == key_id.0
                 && binding.request_id == request.request_id
                 && binding.message_digest == request.message_digest),

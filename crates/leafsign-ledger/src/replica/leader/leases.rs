@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use foldhash::fast::FixedState;
 
+use super::ceiling_manager::{CeilingManager, get_max_reserve};
 use super::entry::EntryBuilder;
-use super::reserving::{Reserving, get_max_reserve};
 use crate::Policy;
 use crate::state::{Decision, Key, KeyIndex, LedgerState, MICROS_PER_SECOND, RangeQueue};
 use crate::work::AppliedSummary;
@@ -43,7 +43,7 @@ impl Leases {
     pub fn find_leased_leaf(
         &mut self,
         entry: &mut EntryBuilder,
-        reserving: &mut Reserving,
+        ceilings: &mut CeilingManager,
         summary: &AppliedSummary,
         key_index: KeyIndex,
         session: u64,
@@ -57,7 +57,7 @@ impl Leases {
             {
                 self.reclaim_largest_lease(entry, key_index, session);
             }
-            self.refill_lease(entry, reserving, summary, key_index, session);
+            self.refill_lease(entry, ceilings, summary, key_index, session);
             get_first_leaf(entry.get_state())
         })
     }
@@ -66,7 +66,7 @@ impl Leases {
     pub fn record_lease_use(
         &mut self,
         entry: &mut EntryBuilder,
-        reserving: &mut Reserving,
+        ceilings: &mut CeilingManager,
         summary: &AppliedSummary,
         key_index: KeyIndex,
         session: u64,
@@ -78,7 +78,7 @@ impl Leases {
         let usage = self.get_usage(state, key_index, session);
         usage.used_us = now_us;
         if leaf_count < (usage.target_count / 2).max(min_count) {
-            self.refill_lease(entry, reserving, summary, key_index, session);
+            self.refill_lease(entry, ceilings, summary, key_index, session);
         }
     }
 
@@ -109,7 +109,7 @@ impl Leases {
     fn refill_lease(
         &mut self,
         entry: &mut EntryBuilder,
-        reserving: &mut Reserving,
+        ceilings: &mut CeilingManager,
         summary: &AppliedSummary,
         key_index: KeyIndex,
         session: u64,
@@ -166,9 +166,9 @@ impl Leases {
         let leaf_count = count_leased(entry.get_state(), key_index, session);
         self.get_usage(entry.get_state(), key_index, session).refilled_count = leaf_count;
         if requested_count > 0 {
-            reserving.set_requested_count(key_index, target_count.saturating_sub(leaf_count));
+            ceilings.set_requested_count(key_index, target_count.saturating_sub(leaf_count));
         }
-        reserving.check_reserve(entry.get_state(), summary, key_index);
+        ceilings.check_reserve(entry.get_state(), summary, key_index);
     }
 
     /// Takes half of the largest lease back, so that no request is refused while a leaf is idle.

@@ -9,6 +9,7 @@
 
 mod admin;
 mod approvals;
+mod ceiling_manager;
 mod certification;
 mod checkpoints;
 mod controls;
@@ -28,7 +29,6 @@ mod prebuilding;
 mod refusals;
 mod repeated_seeds;
 mod replica_commands;
-mod reserving;
 mod revocations;
 mod routing;
 mod rule_index;
@@ -54,6 +54,7 @@ use leafsign_protocol::operator::RevokedCertificates;
 use leafsign_protocol::{Ballot, is_mutant};
 
 pub use self::admin::check_key_request;
+use self::ceiling_manager::CeilingManager;
 use self::certification::Certification;
 use self::checkpoints::CheckpointSchedule;
 use self::entry::EntryBuilder;
@@ -62,7 +63,6 @@ use self::leases::Leases;
 use self::lost_trees::LostTrees;
 use self::maintenance::KeySweep;
 use self::refusals::RecentRefusals;
-use self::reserving::Reserving;
 pub use self::revocations::REVOKED_CERTIFICATE;
 use self::revocations::Revocations;
 pub use self::routing::ClusterView;
@@ -137,7 +137,7 @@ pub struct Leader {
     certification: Certification,
     hash_supply: HashSupply,
     leaf_checks: leaf_checks::LeafChecks,
-    reserving: Reserving,
+    ceilings: CeilingManager,
     store_commands: StoreCommands,
     replica_commands: replica_commands::ReplicaCommands,
     sessions: SessionMonitor,
@@ -205,7 +205,7 @@ impl Leader {
             certification: Certification::new(&state),
             hash_supply: HashSupply::default(),
             leaf_checks: Default::default(),
-            reserving: Reserving::new(&state, context.config.policy.reserved_seconds),
+            ceilings: CeilingManager::new(&state, context.config.policy.reserved_seconds),
             store_commands: StoreCommands::default(),
             replica_commands: Default::default(),
             sessions: SessionMonitor::default(),

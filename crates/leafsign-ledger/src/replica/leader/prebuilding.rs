@@ -14,7 +14,7 @@ use crate::state::{Key, KeyIndex, LedgerState, SliceLayout};
 /// is slices since each takes an offset in the state, however few leaves it has.
 const BUDGET_SLICE_COUNT: u64 = 1 << 17;
 const KEYS_PER_STEP: usize = 256;
-/// More than the signers may have claimed at once, unless the trees are small.
+/// More than the signers may be assigned at once, unless the trees are small.
 const MAX_LISTED_TREE_COUNT: usize = 64;
 
 #[derive(Clone, Debug, Default)]

@@ -147,11 +147,11 @@ pub(super) fn decide_certificate_revocation(
     revoked: &RevokedCertificates,
 ) {
     if let Some(missing) = entry.get_state().revocations.find_missing(revoked) {
-        let RevokedCertificates { generation, serial_numbers, .. } = &missing;
+        let RevokedCertificates { series, serial_numbers, .. } = &missing;
         let mut description =
             format!("revoke {} serial numbers of certificates", serial_numbers.len());
-        if *generation > 0 {
-            description += &format!(", and every certificate before generation {generation}");
+        if *series > 0 {
+            description += &format!(", and every certificate before certificate series {series}");
         }
         let event = (AdminEvent::RevokeCertificates(missing), description);
         entry.decide_change(entry.get_now().entropy.into(), None, event);

@@ -79,12 +79,12 @@ impl Leader {
         }
         let (entry, commands) = (&mut self.entry, &mut self.store_commands);
         commands.fence_former_stores(entry, context);
-        commands.advance_records(entry, &mut self.reserving, &mut self.certification, context);
+        commands.advance_records(entry, &mut self.ceilings, &mut self.certification, context);
         if summary.placement == entry.get_state().stores.placement {
             self.replica_commands.advance_change(
                 entry,
                 context,
-                self.reserving.get_recorded_slots(),
+                self.ceilings.get_recorded_slots(),
             );
         }
     }
@@ -218,7 +218,7 @@ impl Leader {
                     );
                     match answer {
                         Answer::Admin { result: Ok(()), .. } if needs_record => {
-                            self.reserving.answer_after_record_write(origin, answer)
+                            self.ceilings.answer_after_record_write(origin, answer)
                         }
                         _ => entry.answer(origin, answer),
                     }
@@ -306,7 +306,7 @@ impl Leader {
                             Err(error) => return tracing::error!(%error, "cannot wrap a new seed"),
                         };
                     let answer = admin::decide_key_creation(entry, &mut self.refusals, &creation);
-                    self.reserving.answer_after_record_write(origin, answer);
+                    self.ceilings.answer_after_record_write(origin, answer);
                 }
                 Subject::FaultySlice(slice) => {
                     if entry.get_state().leaf_hashes.is_unchecked(slice) {
@@ -316,7 +316,7 @@ impl Leader {
                 Subject::Slice { key_index, tree_index, slice_index } => {
                     entry.decide(Decision::StoreSlice { key_index, tree_index, slice_index });
                     self.certification.add_key(key_index);
-                    self.reserving.check_reserve(entry.get_state(), summary, key_index);
+                    self.ceilings.check_reserve(entry.get_state(), summary, key_index);
                 }
             },
         );

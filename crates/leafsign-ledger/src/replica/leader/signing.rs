@@ -142,7 +142,7 @@ impl Leader {
         for key_index in used_keys {
             self.leases.record_lease_use(
                 &mut self.entry,
-                &mut self.reserving,
+                &mut self.ceilings,
                 summary,
                 key_index,
                 session,
@@ -248,14 +248,14 @@ impl Leader {
         }
         let Some(leaf) = self.leases.find_leased_leaf(
             &mut self.entry,
-            &mut self.reserving,
+            &mut self.ceilings,
             summary,
             item.key_index,
             session,
         ) else {
             return Err(self.defer_request(item, id));
         };
-        self.reserving.remove_waiting(item.key_index, item.team_id, id);
+        self.ceilings.remove_waiting(item.key_index, item.team_id, id);
         let (tree_id, _) = self.entry.get_state().get_key(item.key_index).locate_leaf(leaf);
         if self.lost_trees.is_suspended(self.entry.get_now().monotonic, tree_id) {
             return Err(Verdict::Defer { awaits_tree: false });
@@ -270,7 +270,7 @@ impl Leader {
             key.leaves.get_paced_end(self.entry.get_state().header.clock.elapsed_us)
                 - key.leaves.frontier;
         let is_paced = allowed_count < key.leaves.get_sector_end() - key.leaves.frontier;
-        match self.reserving.add_waiting(item.key_index, item.team_id, id, allowed_count) {
+        match self.ceilings.add_waiting(item.key_index, item.team_id, id, allowed_count) {
             false if is_paced => Verdict::Refuse(Box::new(Refusal::KeyRateExceeded {
                 max_rate: key.leaves.pacing.rate,
             })),

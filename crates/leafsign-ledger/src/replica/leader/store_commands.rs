@@ -6,15 +6,15 @@ use std::time::Duration;
 use leafsign_protocol::Slot;
 
 use super::Context;
+use super::ceiling_manager::CeilingManager;
 use super::certification::Certification;
 use super::entry::EntryBuilder;
 use super::replica_commands::find_move_conflict;
-use super::reserving::Reserving;
 use crate::migration::former_stores::{FenceContext, FormerStores};
 use crate::migration::unfinished_move;
 use crate::reservations::{
-    Enrolment, EnrolmentError, MoveStep, Record, StoreCommandState, StoreLayout, StoreMove,
-    StorePlacement, compute_store_id, compute_store_ids,
+    Enrolment, EnrolmentError, MoveStep, StoreCommandState, StoreLayout, StoreMove, StorePlacement,
+    StoreRecord, compute_store_id, compute_store_ids,
 };
 use crate::state::{Answer, Decision, LedgerState, Origin};
 use crate::timing::OPERATOR_TIMEOUT;
@@ -97,14 +97,14 @@ impl StoreCommands {
     pub fn advance_records(
         &mut self,
         entry: &mut EntryBuilder,
-        reserving: &mut Reserving,
+        ceilings: &mut CeilingManager,
         certification: &mut Certification,
         context: &mut Context<'_>,
     ) {
-        if reserving.advance_write(entry, certification, context) {
+        if ceilings.advance_write(entry, certification, context) {
             finish_record_step(entry, context.summary);
         }
-        self.advance_command(entry, reserving, context);
+        self.advance_command(entry, ceilings, context);
         record_changed_urls(entry, context);
     }
 
@@ -113,7 +113,7 @@ impl StoreCommands {
     fn advance_command(
         &mut self,
         entry: &mut EntryBuilder,
-        reserving: &Reserving,
+        ceilings: &CeilingManager,
         context: &mut Context<'_>,
     ) {
         self.running.take_if(|command| entry.get_now().monotonic > command.deadline);
@@ -122,8 +122,8 @@ impl StoreCommands {
             return;
         };
         let result = if command.is_enrolled {
-            (placement.change.is_none() && reserving.is_complete()).then_some(Ok(()))
-        } else if placement.can_start_change(reserving.is_membership_accepted(placement)) {
+            (placement.change.is_none() && ceilings.is_complete()).then_some(Ok(()))
+        } else if placement.can_start_change(ceilings.is_membership_accepted(placement)) {
             command.start_change(entry, context, placement).transpose()
         } else {
             None
@@ -177,12 +177,12 @@ impl StoreCommand {
                 &context.config.reservation_stores
             },
             membership: &membership,
-            template: &Record {
+            template: &StoreRecord {
                 origin: header.origin.expect("an epoch is committed"),
                 owner: header.epoch,
                 lost_epoch: header.stores_lost_epoch,
                 head_urls: placement.layout.head_urls.clone(),
-                ..Record::default()
+                ..StoreRecord::default()
             },
             keeps_failing_members: self.destination.is_none(),
             min_sequence: self.read_sequence,

@@ -34,16 +34,16 @@ const MAX_BUILDER_COUNT: u32 = 8;
 const MAX_UNUSED_KEY_COUNT: usize = 256;
 const MAX_JOBS_PER_HEARTBEAT: usize = 256;
 /// Bytes of results that may be outstanding. Trees of idle keys must not delay the others.
-const MAX_CLAIMED_BYTES: usize = 2 << 20;
-const MAX_URGENT_CLAIMED_BYTES: usize = 16 << 20;
+const MAX_ASSIGNED_BYTES: usize = 2 << 20;
+const MAX_URGENT_ASSIGNED_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct TreeWork {
-    claims: BTreeMap<TreeJobId, Claim>,
-    /// The index and the next number of builders of each slice whose claim has timed out.
+    assignments: BTreeMap<TreeJobId, Assignment>,
+    /// The index and the next number of builders of each slice whose assignment has timed out.
     lost_slices: BTreeMap<TreeJobId, (u32, u32)>,
-    /// The total length of the results of `claims`.
-    claimed_bytes: usize,
+    /// The total length of the results of `assignments`.
+    assigned_bytes: usize,
     /// In the order in which they are needed.
     queue: Vec<UnbuiltTree>,
     /// The trees that only an idle signer builds, after those.
@@ -79,7 +79,7 @@ struct UnbuiltTree {
 
 /// A slice that a signer is building, or whose result is on its way into the log.
 #[derive(Clone, Debug)]
-struct Claim {
+struct Assignment {
     key_index: KeyIndex,
     layout: SliceLayout,
     identifier: [u8; 16],
@@ -103,13 +103,13 @@ impl TreeWork {
         StageMetrics {
             name: "build_bytes",
             queued_count: self.queue.len(),
-            in_flight: self.claimed_bytes,
-            limit: MAX_URGENT_CLAIMED_BYTES,
+            in_flight: self.assigned_bytes,
+            limit: MAX_URGENT_ASSIGNED_BYTES,
             ..StageMetrics::default()
         }
     }
 
-    /// Renews the claims on `held_jobs`, and returns those that have become urgent, and new jobs
+    /// Renews the assignments of `held_jobs`, and returns those that have become urgent, and new jobs
     /// for about the leaves of `builder`.
     pub fn assign_tree_jobs(
         &mut self,
@@ -119,19 +119,20 @@ impl TreeWork {
         held_jobs: &[TreeJobId],
         builder: BuilderCapacity,
     ) -> Result<Vec<TreeJob>, ReplicaError> {
-        let Self { claims, lost_slices, claimed_bytes, queue, urgent_slice_counts, .. } = self;
+        let Self { assignments, lost_slices, assigned_bytes, queue, urgent_slice_counts, .. } =
+            self;
         let (mut jobs, mut capacity) = (Vec::new(), builder.leaf_count);
         for job_id in held_jobs {
-            let Some(claim) = claims.get_mut(job_id) else { continue };
-            claim.renewed_at = now;
+            let Some(assignment) = assignments.get_mut(job_id) else { continue };
+            assignment.renewed_at = now;
             let tree_index = job_id.tree_id.tree_index;
-            let urgent_slice_count = urgent_slice_counts.get(&(claim.key_index, tree_index));
+            let urgent_slice_count = urgent_slice_counts.get(&(assignment.key_index, tree_index));
             // Otherwise the urgent jobs of later trees would overtake it.
-            if !claim.is_urgent && urgent_slice_count > Some(&claim.slice_index) {
-                claim.is_urgent = true;
-                let identity = &state.get_key(claim.key_index).identity;
+            if !assignment.is_urgent && urgent_slice_count > Some(&assignment.slice_index) {
+                assignment.is_urgent = true;
+                let identity = &state.get_key(assignment.key_index).identity;
                 let seed = (&key_encryption_key.derive_signing_tree(identity, tree_index)?).into();
-                let subtree_count = claim.layout.get_subtrees_per_slice();
+                let subtree_count = assignment.layout.get_subtrees_per_slice();
                 jobs.push(TreeJob { job_id: *job_id, subtree_count, seed, is_urgent: true });
             }
         }
@@ -146,32 +147,32 @@ impl TreeWork {
             let key = state.get_key(key_index);
             let (layout, is_near) =
                 (key.get_layout(), seconds <= BUILD_AHEAD_SECONDS + LEAD_SECONDS);
-            let max_claimed_bytes =
-                if is_near { MAX_URGENT_CLAIMED_BYTES } else { MAX_CLAIMED_BYTES };
+            let max_assigned_bytes =
+                if is_near { MAX_URGENT_ASSIGNED_BYTES } else { MAX_ASSIGNED_BYTES };
             let (tree_id, subtree_count) =
                 (TreeId { key_id: key.identity.id, tree_index }, layout.get_subtrees_per_slice());
             let slice_count = if is_busy { urgent_slice_count } else { layout.get_slice_count() };
             for slice_index in 0..slice_count {
                 if capacity <= kept_capacity
                     || jobs.len() >= MAX_JOBS_PER_HEARTBEAT
-                    || *claimed_bytes >= max_claimed_bytes
+                    || *assigned_bytes >= max_assigned_bytes
                 {
                     return Ok(jobs);
                 }
                 let job_id = TreeJobId { tree_id, first_subtree: slice_index * subtree_count };
-                let has_enough_builders = claims.get(&job_id).is_some_and(|claim| {
-                    claim.missing_builder_count == 0
-                        || claim.has_result
+                let has_enough_builders = assignments.get(&job_id).is_some_and(|assignment| {
+                    assignment.missing_builder_count == 0
+                        || assignment.has_result
                         || held_jobs.contains(&job_id)
                 });
                 if has_enough_builders || !key.needs_slice(tree_index, slice_index) {
                     continue;
                 }
                 let secret = key_encryption_key.derive_signing_tree(&key.identity, tree_index)?;
-                let claim = claims.entry(job_id).or_insert_with(|| {
-                    *claimed_bytes += layout.get_nodes_len();
+                let assignment = assignments.entry(job_id).or_insert_with(|| {
+                    *assigned_bytes += layout.get_nodes_len();
                     let lost_slice = lost_slices.get(&job_id).filter(|_| is_near);
-                    Claim {
+                    Assignment {
                         key_index,
                         layout,
                         identifier: secret.identifier(),
@@ -183,7 +184,7 @@ impl TreeWork {
                             .map_or(1, |(_, builder_count)| *builder_count),
                     }
                 });
-                claim.missing_builder_count -= 1;
+                assignment.missing_builder_count -= 1;
                 capacity = capacity.saturating_sub(subtree_count * layout.0.subtree_leaf_count());
                 let is_urgent = slice_index < urgent_slice_count;
                 jobs.push(TreeJob { job_id, subtree_count, seed: (&secret).into(), is_urgent });
@@ -199,20 +200,20 @@ impl TreeWork {
         job_id: TreeJobId,
         nodes: Bytes,
     ) -> Option<BuiltNodes> {
-        let claim = self.claims.get_mut(&job_id)?;
-        let Claim { layout, identifier, slice_index, has_result, .. } = *claim;
+        let assignment = self.assignments.get_mut(&job_id)?;
+        let Assignment { layout, identifier, slice_index, has_result, .. } = *assignment;
         (nodes.len() == layout.get_nodes_len() && !has_result).then(|| {
-            claim.renewed_at = now;
+            assignment.renewed_at = now;
             BuiltNodes { job_id, layout, identifier, slice_index, nodes }
         })
     }
 
     /// `upload` is the result of [`BuiltNodes::create_job`].
     pub fn collect_slice(&mut self, uploads: &mut Uploads, job_id: TreeJobId, upload: Bytes) {
-        let Some(claim) = self.claims.get_mut(&job_id) else { return };
-        if !std::mem::replace(&mut claim.has_result, true) {
+        let Some(assignment) = self.assignments.get_mut(&job_id) else { return };
+        if !std::mem::replace(&mut assignment.has_result, true) {
             let tree_index = job_id.tree_id.tree_index;
-            uploads.add_slice(claim.key_index, tree_index, claim.slice_index, upload);
+            uploads.add_slice(assignment.key_index, tree_index, assignment.slice_index, upload);
         }
     }
 
@@ -235,12 +236,12 @@ impl TreeWork {
         }
     }
 
-    /// Updates the queue from the keys' demand, and ends the logged and the silent claims.
+    /// Updates the queue from the keys' demand, and ends the logged and the expired assignments.
     pub fn plan_tree_jobs(&mut self, now: Duration, state: &LedgerState, summary: &AppliedSummary) {
         let Self {
-            claims,
+            assignments,
             lost_slices,
-            claimed_bytes,
+            assigned_bytes,
             queue,
             active_keys,
             unused_keys,
@@ -276,17 +277,18 @@ impl TreeWork {
                 .find_key_by_id(tree_id.key_id)
                 .is_some_and(|key| key.needs_slice(tree_id.tree_index, slice_index))
         };
-        claims.retain(|job_id, claim| {
-            let is_lost = !claim.has_result && now >= claim.renewed_at + JOB_TIMEOUT;
+        assignments.retain(|job_id, assignment| {
+            let is_lost = !assignment.has_result && now >= assignment.renewed_at + JOB_TIMEOUT;
             if is_lost {
                 let (_, builder_count) =
-                    lost_slices.entry(*job_id).or_insert((claim.slice_index, 1));
+                    lost_slices.entry(*job_id).or_insert((assignment.slice_index, 1));
                 *builder_count = (2 * *builder_count).min(MAX_BUILDER_COUNT);
             }
-            !is_lost && is_needed(job_id, claim.slice_index)
+            !is_lost && is_needed(job_id, assignment.slice_index)
         });
         lost_slices.retain(|job_id, (slice_index, _)| is_needed(job_id, *slice_index));
-        *claimed_bytes = claims.values().map(|claim| claim.layout.get_nodes_len()).sum();
+        *assigned_bytes =
+            assignments.values().map(|assignment| assignment.layout.get_nodes_len()).sum();
     }
 }
 

@@ -7,10 +7,10 @@ use std::time::Duration;
 /// A request for a checkpoint can be lost with its leader.
 const CHECKPOINT_REQUEST_INTERVAL: Duration = Duration::from_secs(5);
 
-/// The last entry of a rotation, in one generation of the applied state.
+/// The last entry of a rotation, in the applied state with `install_count`.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct RotationEnd {
-    pub generation: u64,
+    pub install_count: u64,
     pub index: u64,
 }
 
@@ -64,7 +64,8 @@ mod tests {
 
     #[test]
     fn erases_once_per_rotation_and_only_behind_a_checkpoint() {
-        let (mut erasure, end) = (LogErasure::default(), RotationEnd { generation: 0, index: 9 });
+        let (mut erasure, end) =
+            (LogErasure::default(), RotationEnd { install_count: 0, index: 9 });
         assert!(erasure.request_checkpoint(Duration::ZERO, end));
         assert!(!erasure.request_checkpoint(Duration::from_secs(1), end));
         assert!(!erasure.start_erasure(end, 9));
@@ -72,6 +73,6 @@ mod tests {
         erasure.finish_erasure(false);
         assert!(erasure.is_erased(end) && !erasure.start_erasure(end, 20));
         assert!(!erasure.request_checkpoint(Duration::from_secs(60), end));
-        assert!(!erasure.is_erased(RotationEnd { generation: 1, ..end }));
+        assert!(!erasure.is_erased(RotationEnd { install_count: 1, ..end }));
     }
 }

@@ -55,7 +55,7 @@ pub enum ScrubEvent {
         offset: u64,
     },
     Repair {
-        generation: u64,
+        install_count: u64,
         cursor: ScrubCursor,
         offset: u64,
         records: Bytes,
@@ -69,7 +69,7 @@ enum Step {
     Waiting { until: Duration },
     Verifying,
     Repairing { offset: u64 },
-    Requesting { sequence: u64, generation: u64, offset: u64, deadline: Duration },
+    Requesting { sequence: u64, install_count: u64, offset: u64, deadline: Duration },
 }
 
 impl Scrub {
@@ -202,13 +202,13 @@ impl Scrub {
         Some(ScrubEvent::Verify { cursor: self.cursor, byte_count })
     }
 
-    /// `sources` are the peers to ask for a damaged record of the state `generation`, best first.
+    /// `sources` are the peers to ask for a damaged record of the state with `install_count`, best first.
     pub fn handle_scrubbed(
         &mut self,
         now: Duration,
         cursor: ScrubCursor,
         damaged_offsets: BTreeSet<u64>,
-        (generation, sources): (u64, &[Slot]),
+        (install_count, sources): (u64, &[Slot]),
     ) -> Option<ScrubEvent> {
         self.cursor = cursor;
         self.request_counts.retain(|offset, _| damaged_offsets.contains(offset));
@@ -218,7 +218,7 @@ impl Scrub {
                 0
             });
         }
-        self.request_records(now, generation, sources)
+        self.request_records(now, install_count, sources)
     }
 
     pub fn handle_reply(
@@ -227,14 +227,20 @@ impl Scrub {
         frame: OperatorReplyFrame,
         sources: &[Slot],
     ) -> Option<ScrubEvent> {
-        let Step::Requesting { generation, offset, .. } = self.step else { return None };
+        let Step::Requesting { install_count, offset, .. } = self.step else { return None };
         let (records, is_verified) = match frame.result {
             Ok(OperatorReply::Archive(records)) => (records, true),
             Ok(OperatorReply::Chunk(records)) => (records, false),
-            _ => return self.request_records(now, generation, sources),
+            _ => return self.request_records(now, install_count, sources),
         };
         self.step = Step::Repairing { offset };
-        Some(ScrubEvent::Repair { generation, cursor: self.cursor, offset, records, is_verified })
+        Some(ScrubEvent::Repair {
+            install_count,
+            cursor: self.cursor,
+            offset,
+            records,
+            is_verified,
+        })
     }
 
     /// Asks for the record with the fewest requests. Each of `sources` is asked for each record
@@ -242,7 +248,7 @@ impl Scrub {
     fn request_records(
         &mut self,
         now: Duration,
-        generation: u64,
+        install_count: u64,
         sources: &[Slot],
     ) -> Option<ScrubEvent> {
         let is_new_step = matches!(self.step, Step::Verifying);
@@ -254,7 +260,8 @@ impl Scrub {
         *request_count += 1;
         let sequence = self.next_sequence;
         self.next_sequence = sequence.wrapping_add(1);
-        self.step = Step::Requesting { sequence, generation, offset, deadline: now + STEP_TIMEOUT };
+        self.step =
+            Step::Requesting { sequence, install_count, offset, deadline: now + STEP_TIMEOUT };
         Some(ScrubEvent::Request { peer, sequence, offset })
     }
 }

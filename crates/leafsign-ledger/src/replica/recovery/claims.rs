@@ -12,10 +12,10 @@ use super::head_claim::SlotHeads;
 use super::record_search::{FoundRecords, RecordSearch, shows_later_stores};
 use super::report::{StoresReport, classify_for_claim};
 use crate::consensus::is_majority;
-use crate::migration::interrupted_fill::{Inheritance, replace_earlier_record};
+use crate::migration::interrupted_fill::{PreviousStoreReader, replace_earlier_record};
 use crate::reservations::{
-    Content, Head, HeadSearch, ObjectAddress, Objects, Record, RecordSet, RecordState, StoreLayout,
-    StoreMembership, compute_store_id, resolve_url,
+    Content, Head, HeadSearch, ObjectAddress, Objects, RecordSet, RecordState, StoreLayout,
+    StoreMembership, StoreRecord, compute_store_id, resolve_url,
 };
 
 /// The configured stores, as a cold start reads and writes them.
@@ -35,11 +35,11 @@ pub struct ClaimedStores {
 pub struct Claim {
     pub vote: Ballot,
     /// Its keys are merged into each record, and its other fields replace the record's.
-    pub record: Record,
+    pub record: StoreRecord,
     /// Only its members are claimed, and none whose record has a later one (S13).
     pub membership: StoreMembership,
     /// See [`StoresReport::inherited_record`].
-    pub inherited_record: Option<Record>,
+    pub inherited_record: Option<StoreRecord>,
     /// Whether a store without a record gets one.
     pub creates_records: bool,
     /// Whether every head and every record must be claimed, and not only those that answer.
@@ -235,11 +235,11 @@ impl ClaimedStores {
                 (RecordState::Valid(stored), _)
                     if !stored.is_later_than(claim.membership.revision) =>
                 {
-                    Some(Record::clone(stored))
+                    Some(StoreRecord::clone(stored))
                 }
                 (RecordState::Empty, _) if claim.creates_records => {
                     let member = claim.membership.stores.iter().find(|it| it.store_id == store_id);
-                    member.map(|member| Record {
+                    member.map(|member| StoreRecord {
                         nonce: member.nonce,
                         ..extract_evidence(&content, value)
                     })
@@ -251,7 +251,7 @@ impl ClaimedStores {
             };
             addresses.push(Some(address));
             if let Some(stored) = stored.filter(|_| object.can_write(now)) {
-                let mut record = Record {
+                let mut record = StoreRecord {
                     store_id,
                     nonce: stored.nonce,
                     mark: stored.mark,
@@ -312,7 +312,7 @@ impl ClaimedStores {
         objects: &Objects,
         origin: Option<Epoch>,
         min_sequence: u64,
-    ) -> (FoundRecords, Option<Record>) {
+    ) -> (FoundRecords, Option<StoreRecord>) {
         let find_content = |address: &ObjectAddress| {
             let object = objects.find_object(address)?;
             if min_sequence == 0 {
@@ -366,9 +366,9 @@ impl ClaimedStores {
         &self,
         origin: Option<Epoch>,
         find_content: F,
-    ) -> Option<Inheritance<'_, F>> {
+    ) -> Option<PreviousStoreReader<'_, F>> {
         let (set, configured_urls) = (&self.records, &self.urls[..]);
-        self.needs_previous_stores.then_some(Inheritance {
+        self.needs_previous_stores.then_some(PreviousStoreReader {
             set,
             configured_urls,
             origin,
@@ -450,16 +450,20 @@ impl ClaimState {
 
 /// Returns what the claim `value` keeps of an earlier set's record. Another recovery with the same
 /// generation can have started, and have raised ceilings, since this one read the stores.
-fn extract_evidence(content: &Content, value: &Record) -> Record {
+fn extract_evidence(content: &Content, value: &StoreRecord) -> StoreRecord {
     let stored = match content {
         Content::Record(stored) if stored.origin == value.origin => stored,
-        _ => return Record::default(),
+        _ => return StoreRecord::default(),
     };
     let (mut keys, generation) = (stored.keys.clone(), value.owner.get_generation());
     for key in &mut keys {
         key.sectors.take_if(|recorded| recorded.epoch.get_generation() < generation);
     }
-    Record { keys, lost_mark: stored.find_lost_mark(value.lost_epoch), ..Record::default() }
+    StoreRecord {
+        keys,
+        lost_mark: stored.find_lost_mark(value.lost_epoch),
+        ..StoreRecord::default()
+    }
 }
 
 fn is_claimed(content: &Content, claim: &Claim) -> bool {

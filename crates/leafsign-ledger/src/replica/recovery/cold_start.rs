@@ -22,7 +22,7 @@ use crate::migration::fence::FenceReport;
 use crate::replica::io::Now;
 use crate::replica::marks::Marks;
 use crate::replica::seal_cause::{Loss, SealCause};
-use crate::reservations::{Head, ObjectAddress, Objects, Record, StorePlacement};
+use crate::reservations::{Head, ObjectAddress, Objects, StorePlacement, StoreRecord};
 use crate::state::{Decision, LedgerState};
 use crate::timing::{
     HEAD_IDLE_TIMEOUT, HEAD_READ_INTERVAL, NODE_TIMEOUT, OPERATOR_TIMEOUT, STEP_TIMEOUT,
@@ -194,7 +194,7 @@ impl ColdStart {
     }
 
     /// Returns the valid records in the configured stores, once a read of them is complete.
-    pub fn find_records(&self) -> Option<&[Arc<Record>]> {
+    pub fn find_records(&self) -> Option<&[Arc<StoreRecord>]> {
         self.stored_mark.map(|_| &self.stores_report.records[..])
     }
 

@@ -91,7 +91,7 @@ pub fn check_named_stores(stores: &StoresReport) -> Result<(), RecoveryError> {
     if !errors.is_empty() {
         return Err(RecoveryError::UnfencedStores(errors));
     }
-    let mut records = stores.named.records.iter().filter(|record| !record.is_placeholder());
+    let mut records = stores.named.records.iter().filter(|record| !record.is_stub());
     match records.find(|it| {
         stores.membership.as_ref().is_some_and(|membership| shows_later_stores(it, membership))
     }) {

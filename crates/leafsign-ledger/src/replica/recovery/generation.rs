@@ -9,7 +9,7 @@ use super::report::ClusterReport;
 use super::restore::LeafLimits;
 use crate::consensus::is_majority;
 use crate::replica::seal_cause::SealCause;
-use crate::reservations::Record;
+use crate::reservations::StoreRecord;
 
 /// The highest generation of some evidence.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -59,7 +59,7 @@ pub fn find_highest_generation(input: PlanInput<'_>) -> ShownGeneration {
         }
     };
     // A copy of a claim, or the claim of another set, may belong to a recovery that went on there.
-    let is_own_claim = |record: &Record| {
+    let is_own_claim = |record: &StoreRecord| {
         record.pending_restore.is_some()
             && record.set_number == record.owner.number
             && stores.records.iter().any(|valid| std::ptr::eq(&**valid, record))

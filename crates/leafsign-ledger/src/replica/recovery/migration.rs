@@ -10,7 +10,7 @@ use super::report::{ClusterReport, HeadsAssessment};
 use super::restore::{check_key_losses, check_replicas, check_restorable};
 use crate::consensus::is_majority;
 use crate::replica::seal_cause::SealCause;
-use crate::reservations::{Record, StoreMembership, compute_store_ids};
+use crate::reservations::{StoreMembership, StoreRecord, compute_store_ids};
 use crate::state::{CeilingId, Decision, EpochCause, Key};
 
 /// Returns the epoch that continues the whole log, at a cluster version that this release runs.
@@ -24,7 +24,8 @@ pub fn plan_migration(
     let membership = choose_membership(input)?;
     check_log(input)?;
 
-    let mut record = Record { resumed_epoch: Some(state.header.epoch), ..Record::default() };
+    let mut record =
+        StoreRecord { resumed_epoch: Some(state.header.epoch), ..StoreRecord::default() };
     record.merge_keys(state.list_absent_keys());
     for stored in stores.list_own_records() {
         record.merge_keys(stored.keys.iter().cloned());
@@ -136,7 +137,7 @@ pub fn lacks_accepted_mark(input: PlanInput<'_>) -> bool {
 ///
 /// With heads the stores prove that no entry is lost, so nothing is. Release 0.2.0 committed without a
 /// write to the stores, so a snapshot of it can have used the reserve. Release 0.1.0 has no ceilings.
-fn compute_bounds(input: PlanInput<'_>, record: &Record) -> Vec<u64> {
+fn compute_bounds(input: PlanInput<'_>, record: &StoreRecord) -> Vec<u64> {
     let state = &input.kept.state;
     let keys = state.keys.iter().filter(|_| !state.header.has_heads());
     let bounds = keys.map(|key| {

@@ -11,7 +11,7 @@ use super::kept_history::KeptHistory;
 use super::report::ClusterReport;
 use crate::ReplicaConfig;
 use crate::replica::seal_cause::{STORES_LOST, SealCause};
-use crate::reservations::{Record, RecordFormat, StoreMembership, StorePlacement};
+use crate::reservations::{RecordFormat, StoreMembership, StorePlacement, StoreRecord};
 use crate::state::limits::MAX_DECISION_BYTES;
 use crate::state::{CallClock, CeilingId, Decision, EpochCause, EpochStart};
 
@@ -171,7 +171,7 @@ pub struct Draft {
     /// Follow the epoch's start and the raise of the version.
     pub decisions: Vec<Decision>,
     /// Its cluster, owner, format and heads are still to be set.
-    pub record: Record,
+    pub record: StoreRecord,
     pub membership: StoreMembership,
     pub creates_records: bool,
     pub needs_all_stores: bool,
@@ -185,7 +185,7 @@ pub struct Plan {
     pub version: u32,
     pub description: RecoveryPlan,
     /// See [`Claim`](super::claims::Claim).
-    pub record: Record,
+    pub record: StoreRecord,
     pub membership: StoreMembership,
     pub creates_records: bool,
     pub needs_all_stores: bool,
@@ -255,7 +255,7 @@ impl Draft {
             absent_ceilings: BTreeMap::clone(&kept.state.absent_ceilings),
             seal: None,
             decisions: Vec::new(),
-            record: Record::default(),
+            record: StoreRecord::default(),
             membership: stores.get_membership(&config.reservation_stores),
             creates_records: true,
             needs_all_stores: true,
@@ -285,7 +285,7 @@ impl Draft {
             actor: "operator".into(),
             description: format!("{} (epoch {epoch})", self.action),
         };
-        let record = Record {
+        let record = StoreRecord {
             origin: header.origin.unwrap_or(epoch),
             owner: epoch,
             lost_epoch: header.stores_lost_epoch,

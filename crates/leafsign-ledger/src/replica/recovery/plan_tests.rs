@@ -12,7 +12,7 @@ use super::report::{ClusterReport, NodeReport, StoresReport};
 use crate::replica::messages::{DiskReport, ObservedMarks};
 use crate::replica::seal_cause::{Loss, SealCause};
 use crate::reservations::{
-    Head, Record, RecordedKey, RecordedSectors, StoreMember, StoreMembership,
+    Head, RecordedKey, RecordedSectors, StoreMember, StoreMembership, StoreRecord,
 };
 use crate::state::tests::fixture::*;
 use crate::state::{
@@ -89,11 +89,11 @@ fn create_report(writer: Option<&Fixture>) -> ClusterReport {
     };
     if let Some(fixture @ Fixture { state, .. }) = writer {
         let (mark, header) = (fixture.get_mark(), state.header);
-        let mut record = Record {
+        let mut record = StoreRecord {
             origin: header.origin.unwrap(),
             owner: header.epoch,
             lost_mark: state.recovery.lost_mark,
-            ..Record::default()
+            ..StoreRecord::default()
         };
         record.merge_keys(state.keys.iter().map(|key| key.to_recorded_key(header.epoch)));
         set_record(&mut report, record);
@@ -104,7 +104,7 @@ fn create_report(writer: Option<&Fixture>) -> ClusterReport {
     report
 }
 
-fn set_record(report: &mut ClusterReport, record: Record) {
+fn set_record(report: &mut ClusterReport, record: StoreRecord) {
     let stores = &mut report.stores;
     let (revision, member) =
         (record.get_revision(), StoreMember { url: "store".into(), store_id: 0, nonce: 0 });
@@ -115,8 +115,8 @@ fn set_record(report: &mut ClusterReport, record: Record) {
     stores.own_records.clone_from(&stores.records);
 }
 
-fn edit_record(report: &mut ClusterReport, edit: impl FnOnce(&mut Record)) {
-    let mut record = Record::clone(&report.stores.records[0]);
+fn edit_record(report: &mut ClusterReport, edit: impl FnOnce(&mut StoreRecord)) {
+    let mut record = StoreRecord::clone(&report.stores.records[0]);
     edit(&mut record);
     set_record(report, record);
 }
@@ -357,7 +357,8 @@ fn generations_get_disjoint_leaves_from_a_backup_of_any_age() {
 fn refuses_a_generation_that_the_data_a_node_or_a_store_shows() {
     let backup = create_signed_ledger();
     let plan = plan_generation(&create_report(None), &backup, 2).unwrap();
-    let claim = Record { set_number: plan.membership.revision.set_number, ..plan.record.clone() };
+    let claim =
+        StoreRecord { set_number: plan.membership.revision.set_number, ..plan.record.clone() };
     let used = apply_plan(&backup, plan);
     let position = used.get_mark().position;
     let [mut signer, mut replica, mut head, mut record, mut copy, mut interrupted] =
@@ -365,7 +366,7 @@ fn refuses_a_generation_that_the_data_a_node_or_a_store_shows() {
     signer.nodes.highest_commit = Some(position);
     replica.nodes.participants[1].last = Some(position);
     head.stores.heads = create_report(Some(&used)).stores.heads;
-    set_record(&mut record, Record { pending_restore: None, ..claim.clone() });
+    set_record(&mut record, StoreRecord { pending_restore: None, ..claim.clone() });
     copy.stores.own_records.push(claim.clone().into());
     for (report, log) in [signer, replica, head, record, copy]
         .map(|report| (report, &backup))

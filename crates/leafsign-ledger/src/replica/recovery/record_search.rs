@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use leafsign_protocol::{Epoch, is_mutant};
 
-use crate::reservations::{Content, ObjectAddress, Record, RecordSet, StoreMembership};
+use crate::reservations::{Content, ObjectAddress, RecordSet, StoreMembership, StoreRecord};
 
 /// Where a cold start looks for records.
 pub struct RecordSearch<'a> {
@@ -70,7 +70,7 @@ impl RecordSearch<'_> {
     }
 
     /// The record of an earlier release names no URLs, so it counts only for the configured stores.
-    fn read_membership(&self, record: &Arc<Record>) -> Option<StoreMembership> {
+    fn read_membership(&self, record: &Arc<StoreRecord>) -> Option<StoreMembership> {
         let is_configured = record.successor_urls.is_none()
             && record.store_ids == self.configured.list_stores().map(|it| it.0).collect();
         let create_first =
@@ -80,7 +80,7 @@ impl RecordSearch<'_> {
 }
 
 /// Returns whether `record` shows that other stores have replaced the destination of `membership`.
-pub fn shows_later_stores(record: &Record, membership: &StoreMembership) -> bool {
+pub fn shows_later_stores(record: &StoreRecord, membership: &StoreMembership) -> bool {
     record.is_later_than(membership.revision)
         && record.membership.as_ref().is_none_or(|later| !later.has_set(&membership.stores))
 }

@@ -12,7 +12,7 @@ use crate::migration::interrupted_fill::is_unfilled;
 use crate::replica::messages::{DiskReport, ObservedMarks};
 use crate::replica::seal_cause::Loss;
 use crate::reservations::{
-    Content, Head, Record, RecordFormat, RecordSet, RecordState, StoreMember, StoreMembership,
+    Content, Head, RecordFormat, RecordSet, RecordState, StoreMember, StoreMembership, StoreRecord,
     has_majority,
 };
 
@@ -62,16 +62,16 @@ pub struct StoresReport {
     pub membership: Option<StoreMembership>,
     /// The members' records; in a joint membership, also those of its other set. They are of this
     /// cluster, or of any cluster if the log has no history.
-    pub records: Vec<Arc<Record>>,
+    pub records: Vec<Arc<StoreRecord>>,
     /// The stores without a member's record.
     pub empty_ids: BTreeSet<u64>,
-    pub moved_records: Vec<Arc<Record>>,
+    pub moved_records: Vec<Arc<StoreRecord>>,
     /// Every record of this cluster in these stores, also an outdated or a copied one.
-    pub own_records: Vec<Arc<Record>>,
+    pub own_records: Vec<Arc<StoreRecord>>,
     /// The latest record that shows other stores in use, in these stores or in those of the heads.
-    pub later_record: Option<Arc<Record>>,
+    pub later_record: Option<Arc<StoreRecord>>,
     /// What stands in `records` for those that an interrupted move of release 0.4.0 has not filled.
-    pub inherited_record: Option<Record>,
+    pub inherited_record: Option<StoreRecord>,
     /// For each slot whose store answers, its head unless that is missing.
     pub heads: Vec<Option<Head>>,
     /// For data below cluster version 4, what every store that it names holds.
@@ -176,7 +176,7 @@ impl StoresReport {
             || self.records.iter().any(|it| it.store_id == member.store_id)
     }
 
-    pub fn find_record(&self, member: &StoreMember) -> Option<&Arc<Record>> {
+    pub fn find_record(&self, member: &StoreMember) -> Option<&Arc<StoreRecord>> {
         self.records.iter().find(|it| (it.store_id, it.nonce) == (member.store_id, member.nonce))
     }
 
@@ -186,7 +186,7 @@ impl StoresReport {
     }
 
     /// Returns this cluster's records in these stores and in the former ones.
-    pub fn list_own_records(&self) -> impl Iterator<Item = &Record> {
+    pub fn list_own_records(&self) -> impl Iterator<Item = &StoreRecord> {
         self.own_records.iter().chain(&self.named.records).map(|record| &**record)
     }
 

@@ -12,7 +12,7 @@ use super::missing_keys::{create_freeze, format_missing_keys, list_seed_sharing_
 use super::plan::{Draft, Plan, PlanInput, RecoveryError, SECTORS_VERSION};
 use crate::replica::seal_cause::SealCause;
 use crate::reservations::{
-    MembershipRevision, Record, RecordedKey, StoreCommandState, StoreMembership,
+    MembershipRevision, RecordedKey, StoreCommandState, StoreMembership, StoreRecord,
 };
 use crate::state::{
     ADMIN_TEAM_ID, AdminEvent, CeilingId, Change, Decision, EpochCause, Key, KeyIndex, Restore,
@@ -23,7 +23,7 @@ use crate::state::{
 /// Only the checks of the stores, and those of a new generation, construct it.
 pub struct LeafLimits {
     /// The highest ceiling that is known for each key, and the sectors that the restore may adopt.
-    record: Record,
+    record: StoreRecord,
     membership: StoreMembership,
     starts_generation: bool,
     /// See [`RecoveryState::covered_position`](crate::state::RecoveryState::covered_position).
@@ -115,8 +115,8 @@ impl LeafLimits {
 }
 
 /// Returns a record with the keys of `records`, and with those that earlier restores have given up.
-fn collect_keys(input: PlanInput<'_>, records: &[Arc<Record>]) -> Record {
-    let mut record = Record::default();
+fn collect_keys(input: PlanInput<'_>, records: &[Arc<StoreRecord>]) -> StoreRecord {
+    let mut record = StoreRecord::default();
     record.merge_keys(input.kept.state.list_absent_keys());
     // An earlier release can have signed on a former store.
     let records = records.iter().chain(&input.report.stores.named.records);
@@ -189,7 +189,7 @@ pub fn plan_restore(
         membership: limits.membership,
         ..Draft::new(input, cause, &action, version)
     };
-    draft.record = Record { pending_restore: Some(epoch), lost_mark, ..limits.record };
+    draft.record = StoreRecord { pending_restore: Some(epoch), lost_mark, ..limits.record };
     draft.record.merge_keys(kept_keys);
 
     let list_names = |key_indexes: &[KeyIndex]| {

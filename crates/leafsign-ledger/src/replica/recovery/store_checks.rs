@@ -11,7 +11,9 @@ use super::report::{ClusterReport, HeadsAssessment, StoresReport};
 use super::restore::LeafLimits;
 use crate::consensus::is_majority;
 use crate::replica::seal_cause::SealCause;
-use crate::reservations::{Record, RecordFormat, StoreMembership, has_majority, list_member_urls};
+use crate::reservations::{
+    RecordFormat, StoreMembership, StoreRecord, has_majority, list_member_urls,
+};
 use crate::state::{Key, SectorState};
 
 /// Checks that a quorum of the records is of the latest generation, and covers every known history.
@@ -122,7 +124,7 @@ fn has_stores_rollback(input: PlanInput<'_>) -> bool {
 
 /// Returns whether the records lack a ceiling or sectors that a majority of them has held.
 fn lacks_accepted_write(input: PlanInput<'_>, stores: &StoresReport) -> bool {
-    let (state, mut merged) = (&input.kept.state, Record::default());
+    let (state, mut merged) = (&input.kept.state, StoreRecord::default());
     stores.records.iter().for_each(|record| _ = merged.merge_keys(record.keys.iter().cloned()));
     // A skip can set a ceiling that no majority holds until the epoch's first leader has written it.
     let has_skips =

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use leafsign_protocol::{Appended, DecodeError, Epoch, decode, encode};
 
-use super::{Record, RecordFormat, RecordedKey};
+use super::{RecordFormat, RecordedKey, StoreRecord};
 use crate::reservations::membership::list_store_ids;
 use crate::reservations::{CeilingId, Format2Fields, Lineage, SeedId, StoreMembership};
 
@@ -17,9 +17,9 @@ type Format2Body =
 type Format2Suffix =
     (Vec<Option<SeedId>>, Lineage, Vec<Epoch>, Vec<String>, Appended<Option<Epoch>>);
 
-impl Record {
+impl StoreRecord {
     /// Returns whether it belongs to no set. A fence writes it, and release 0.4.0 does before a move.
-    pub fn is_placeholder(&self) -> bool {
+    pub fn is_stub(&self) -> bool {
         self.store_ids.is_empty()
     }
 
@@ -35,17 +35,17 @@ impl Record {
     }
 }
 
-pub fn encode_format_1(record: &Record) -> Bytes {
+pub fn encode_format_1(record: &StoreRecord) -> Bytes {
     encode(&Vec::from_iter(record.keys.iter().map(|key| (key.id, key.ceiling))))
 }
 
-pub fn decode_format_1(header: Record, body: &[u8]) -> Result<Record, DecodeError> {
+pub fn decode_format_1(header: StoreRecord, body: &[u8]) -> Result<StoreRecord, DecodeError> {
     let create_key = |(id, ceiling)| RecordedKey::from_ceiling(id, ceiling);
     let keys = decode::<Vec<_>>(body)?.into_iter().map(create_key).collect();
-    Ok(Record { format: RecordFormat::V1, keys, ..header })
+    Ok(StoreRecord { format: RecordFormat::V1, keys, ..header })
 }
 
-pub fn encode_format_2(record: &Record, fields: &Format2Fields) -> Bytes {
+pub fn encode_format_2(record: &StoreRecord, fields: &Format2Fields) -> Bytes {
     let Format2Fields { lineage, known_urls, committed_time_skip } = fields.clone();
     let keys = record.keys.iter().map(|key| (key.id, key.ceiling, key.name.clone())).collect();
     let seed_ids = record.keys.iter().map(|key| key.seed_id).collect();
@@ -56,7 +56,7 @@ pub fn encode_format_2(record: &Record, fields: &Format2Fields) -> Bytes {
     ))
 }
 
-pub fn decode_format_2(header: Record, body: &[u8]) -> Result<Record, DecodeError> {
+pub fn decode_format_2(header: StoreRecord, body: &[u8]) -> Result<StoreRecord, DecodeError> {
     let ((keys, set_number, successor_urls, resumed_epoch, head_urls), Appended(suffix)) =
         decode::<(Format2Body, Appended<Format2Suffix>)>(body)?;
     let (seed_ids, lineage, _, known_urls, Appended(committed_time_skip)) = suffix;
@@ -66,7 +66,7 @@ pub fn decode_format_2(header: Record, body: &[u8]) -> Result<Record, DecodeErro
         ..RecordedKey::from_ceiling(id, ceiling)
     };
     let fields = Format2Fields { lineage, known_urls, committed_time_skip };
-    Ok(Record {
+    Ok(StoreRecord {
         format: RecordFormat::V2(Arc::new(fields)),
         keys: keys.into_iter().enumerate().map(create_key).collect(),
         set_number,

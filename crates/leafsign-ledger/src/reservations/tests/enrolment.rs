@@ -23,10 +23,15 @@ impl Fixture {
         fixture
     }
 
-    fn put_record(&mut self, url: &str, edit: impl FnOnce(&mut Record)) {
+    fn put_record(&mut self, url: &str, edit: impl FnOnce(&mut StoreRecord)) {
         let store_id = compute_store_id(url);
-        let record =
-            Record { origin: ORIGIN, owner: OWNER, store_id, nonce: 1, ..Record::default() };
+        let record = StoreRecord {
+            origin: ORIGIN,
+            owner: OWNER,
+            store_id,
+            nonce: 1,
+            ..StoreRecord::default()
+        };
         let mut record = record.with_membership(&self.membership);
         edit(&mut record);
         self.stores.put_content(get_address(url), &Content::Record(record.into()));
@@ -43,7 +48,7 @@ impl Fixture {
             urls: &Vec::from_iter(urls.iter().map(ToString::to_string)),
             configured_urls: &[],
             membership: &self.membership,
-            template: &Record { origin: ORIGIN, owner: OWNER, ..Record::default() },
+            template: &StoreRecord { origin: ORIGIN, owner: OWNER, ..StoreRecord::default() },
             keeps_failing_members: is_refill,
             min_sequence: 0,
         };
@@ -78,7 +83,7 @@ fn gives_only_new_and_emptied_stores_a_nonce_that_another_leader_keeps() {
 
 #[test]
 fn writes_nothing_if_a_store_belongs_to_another_history_or_url() {
-    type Edit = fn(&mut Record);
+    type Edit = fn(&mut StoreRecord);
     let edits: [(Edit, &str); 4] = [
         (|record| record.origin = create_epoch(2), "record of cluster"),
         (|record| record.owner = create_epoch(6), "another history"),

@@ -28,7 +28,7 @@ const HEAD: Head = Head {
 };
 
 /// Returns a record whose header is as long as one can be.
-fn create_record() -> Record {
+fn create_record() -> StoreRecord {
     let create_member =
         |store_id| StoreMember { url: "s3://bucket/prefix".into(), store_id, nonce: 8 };
     let membership = StoreMembership {
@@ -36,7 +36,7 @@ fn create_record() -> Record {
         stores: (u64::MAX - 6..=u64::MAX).map(create_member).collect(),
         previous_stores: vec![create_member(1)],
     };
-    Record {
+    StoreRecord {
         origin: MAX_EPOCH,
         store_id: u64::MAX,
         owner: MAX_EPOCH,
@@ -58,7 +58,7 @@ fn create_record() -> Record {
         head_urls: vec!["s3://bucket/earlier".into()],
         replicas_epoch: MAX_EPOCH,
         lost_mark: Some(MAX_MARK),
-        ..Record::default()
+        ..StoreRecord::default()
     }
     .with_membership(&membership)
 }
@@ -81,7 +81,7 @@ fn decodes_what_it_encodes() {
     let key = create_key();
     assert_eq!(Head::decode(&HEAD.encode(&key), &key), Ok(HEAD));
     assert_eq!(HeadRedirect::decode(&create_redirect().encode(&key), &key), Ok(create_redirect()));
-    assert_eq!(Record::decode(&create_record().encode(&key), &key), Ok(create_record()));
+    assert_eq!(StoreRecord::decode(&create_record().encode(&key), &key), Ok(create_record()));
 }
 
 #[test]
@@ -95,7 +95,8 @@ fn reads_the_formats_of_release_0_3_and_writes_later_ones() {
 
 #[test]
 fn refuses_every_bit_flip_truncation_and_extension() {
-    let (key, format_1) = (create_key(), Record { format: RecordFormat::V1, ..create_record() });
+    let (key, format_1) =
+        (create_key(), StoreRecord { format: RecordFormat::V1, ..create_record() });
     for (name, bytes) in [
         (ObjectName::Head(4), HEAD.encode(&key)),
         (ObjectName::Head(4), create_redirect().encode(&key)),
@@ -133,13 +134,13 @@ fn refuses_another_key_another_name_and_a_later_format() {
     };
     let [head, record] = [HEAD.encode(&key), create_record().encode(&key)].map(raise_version);
     assert_eq!(Head::decode(&head, &key), Err(FormatError::UnsupportedVersion(130)));
-    assert_eq!(Record::decode(&record, &key), Err(FormatError::UnsupportedVersion(4)));
+    assert_eq!(StoreRecord::decode(&record, &key), Err(FormatError::UnsupportedVersion(4)));
 }
 
 #[test]
 fn reads_and_rewrites_a_record_of_release_0_2_0_byte_for_byte() {
     let key = KeyEncryptionKey::new(&hex::FromHex::from_hex(RELEASED_KEY.trim()).unwrap());
-    let record = Record::decode(RELEASED_RECORD, key.get_record_key()).unwrap();
+    let record = StoreRecord::decode(RELEASED_RECORD, key.get_record_key()).unwrap();
     assert!(record.format == RecordFormat::V1 && record.mark.is_some() && record.term.is_some());
     assert_eq!(record.store_ids, [record.store_id].into());
     // `key list` showed 2 and 1 spent leaves, and 16,446 and 4 reserved ones.
@@ -154,7 +155,7 @@ fn merges_keys_by_their_highest_ceiling_and_keeps_names() {
         seed_id: (!name.is_empty()).then_some(SeedId([id; 8])),
         ..RecordedKey::from_ceiling(CeilingId([id; 7]), ceiling)
     };
-    let mut record = Record::default();
+    let mut record = StoreRecord::default();
     assert!(record.merge_keys([create_key(3, 5, "c"), create_key(1, 9, "")]));
     assert!(!record.merge_keys([create_key(3, 4, ""), create_key(1, 9, "")]));
     assert!(record.merge_keys([create_key(1, 0, "a")]));
@@ -169,7 +170,7 @@ fn keeps_the_sectors_of_the_highest_epoch() {
         sectors: Some(create_sectors(Epoch { number, nonce: 0 }, recovery_start)),
         ..RecordedKey::from_ceiling(CeilingId([1; 7]), 0)
     };
-    let mut record = Record::default();
+    let mut record = StoreRecord::default();
     assert!(record.merge_keys([create_key(2, 900)]));
     assert!(!record.merge_keys([create_key(1, 1000), create_key(1, 800)]));
     assert!(!record.merge_keys([RecordedKey::from_ceiling(CeilingId([1; 7]), 0)]));
@@ -189,7 +190,7 @@ fn never_lowers_the_controls_of_a_key() {
         })),
         ..RecordedKey::from_ceiling(CeilingId([1; 7]), 0)
     };
-    let mut record = Record::default();
+    let mut record = StoreRecord::default();
     assert!(record.merge_keys([RecordedKey::from_ceiling(CeilingId([1; 7]), 0)]));
     assert!(record.merge_keys([create_key(2, 10, true)]));
     assert!(!record.merge_keys([create_key(1, 9, false)]));
@@ -200,10 +201,11 @@ fn never_lowers_the_controls_of_a_key() {
 #[test]
 fn format_2_holds_a_lost_mark_until_a_later_skip_by_time() {
     let (key, later_epoch) = (create_key(), Epoch { number: ORIGIN.number + 1, ..ORIGIN });
-    let mut record = Record { format: RecordFormat::from_cluster_version(4), ..Record::default() };
+    let mut record =
+        StoreRecord { format: RecordFormat::from_cluster_version(4), ..StoreRecord::default() };
     record.add_lost_mark(ORIGIN, MAX_MARK);
     let bytes = record.encode(&key);
-    let decoded = Record::decode(&bytes, &key).unwrap();
+    let decoded = StoreRecord::decode(&bytes, &key).unwrap();
     assert_eq!((bytes[b"leafsign".len()], decoded.find_lost_mark(None)), (2, Some(MAX_MARK)));
     assert_eq!(decoded.find_lost_mark(Some(ORIGIN)), Some(MAX_MARK));
     assert_eq!(decoded.find_lost_mark(Some(later_epoch)), None);

@@ -116,7 +116,7 @@ fn finds_a_head_from_its_first_store_after_each_step_of_a_transfer() {
     assert!(advance_transfer(now, &mut objects, &source, &destination, 8));
     let location = run_requests(&mut objects);
     assert!(matches!(location.state, LocationState::Released { .. }), "{location:?}");
-    // The reservation is read again, and then replaced.
+    // The intent is read again, and then replaced.
     SEARCH.locate_head(&objects, &source).advance_location(now, &mut objects, Duration::MAX);
     run_requests(&mut objects);
     SEARCH.locate_head(&objects, &source).advance_location(now, &mut objects, Duration::MAX);

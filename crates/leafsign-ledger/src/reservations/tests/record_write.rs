@@ -14,10 +14,10 @@ struct Fixture {
     now: Duration,
 }
 
-fn create_record(ceiling: u64) -> Record {
+fn create_record(ceiling: u64) -> StoreRecord {
     let keys =
         vec![RecordedKey { name: "key".into(), ..RecordedKey::from_ceiling(KEY_ID, ceiling) }];
-    let record = Record { origin: ORIGIN, owner: OWNER, keys, ..Record::default() };
+    let record = StoreRecord { origin: ORIGIN, owner: OWNER, keys, ..StoreRecord::default() };
     record.with_membership(&create_membership("abc", REVISION))
 }
 
@@ -26,8 +26,8 @@ fn create_membership(stores: &str, revision: MembershipRevision) -> StoreMembers
     StoreMembership::new(revision, &Vec::from_iter(stores.chars().map(String::from)), 0)
 }
 
-fn create_old_record(ceiling: u64) -> Record {
-    Record {
+fn create_old_record(ceiling: u64) -> StoreRecord {
+    StoreRecord {
         format: RecordFormat::from_cluster_version(4),
         membership: None,
         ..create_record(ceiling)
@@ -35,7 +35,7 @@ fn create_old_record(ceiling: u64) -> Record {
 }
 
 impl Fixture {
-    fn new(records: [Option<Record>; 3]) -> Self {
+    fn new(records: [Option<StoreRecord>; 3]) -> Self {
         let set = RecordSet::new(create_membership("abc", REVISION), &[]);
         let (objects, stores) = (Objects::new(create_key()), MemoryStores::default());
         let mut fixture = Self { set, objects, stores, now: Duration::ZERO };
@@ -50,7 +50,7 @@ impl Fixture {
     }
 
     /// Gives `record` the ID of the store, unless it has another.
-    fn set_stored(&mut self, index: usize, mut record: Record) {
+    fn set_stored(&mut self, index: usize, mut record: StoreRecord) {
         let (store_id, address) = self.set.list_stores().nth(index).unwrap();
         if record.store_id == 0 {
             record.store_id = store_id;
@@ -58,9 +58,9 @@ impl Fixture {
         self.stores.0.insert(address.clone(), record.encode(&create_key()));
     }
 
-    fn find_stored(&self, index: usize) -> Option<Record> {
+    fn find_stored(&self, index: usize) -> Option<StoreRecord> {
         match self.stores.find_content(self.set.list_stores().nth(index)?.1)? {
-            Content::Record(record) => Some(Record::clone(&record)),
+            Content::Record(record) => Some(StoreRecord::clone(&record)),
             content => panic!("expected a record, got {content:?}"),
         }
     }
@@ -69,7 +69,7 @@ impl Fixture {
         ALL.map(|index| self.find_stored(index)?.find_ceiling(KEY_ID))
     }
 
-    fn start_write(&self, value: Record) -> RecordWrite {
+    fn start_write(&self, value: StoreRecord) -> RecordWrite {
         RecordWrite::new(self.set.clone(), value, 0)
     }
 
@@ -91,7 +91,7 @@ impl Fixture {
         }
     }
 
-    fn write_record(&mut self, value: Record) -> RecordWrite {
+    fn write_record(&mut self, value: StoreRecord) -> RecordWrite {
         let mut write = self.start_write(value);
         self.run_write(&mut write, &ALL);
         write
@@ -113,7 +113,7 @@ fn is_accepted_by_a_majority_and_goes_on_for_the_last_store() {
 fn merges_with_a_write_that_it_has_not_seen() {
     let mut fixture = Fixture::with_ceiling(10);
     fixture.write_record(create_record(10));
-    let mut other = Record { lost_epoch: Some(ORIGIN), ..create_record(30) };
+    let mut other = StoreRecord { lost_epoch: Some(ORIGIN), ..create_record(30) };
     other.merge_keys([RecordedKey {
         id: CeilingId([2; 7]),
         ceiling: 7,
@@ -135,14 +135,17 @@ fn neither_writes_nor_counts_a_record_that_is_not_its_own() {
     let later = create_membership("abc", MembershipRevision { set_number: 2, ..REVISION });
     let earlier = create_membership("abc", MembershipRevision { set_number: 0, ..REVISION });
     for (description, stored) in [
-        ("claimed", Record { owner: create_epoch(6), ..record.clone() }),
-        ("of another cluster", Record { origin: create_epoch(2), ..record.clone() }),
-        ("a copy", Record { store_id: 1, ..record.clone() }),
-        ("of another enrolment", Record { nonce: 1, ..record.clone() }.with_membership(&earlier)),
+        ("claimed", StoreRecord { owner: create_epoch(6), ..record.clone() }),
+        ("of another cluster", StoreRecord { origin: create_epoch(2), ..record.clone() }),
+        ("a copy", StoreRecord { store_id: 1, ..record.clone() }),
+        (
+            "of another enrolment",
+            StoreRecord { nonce: 1, ..record.clone() }.with_membership(&earlier),
+        ),
         ("of a later revision", record.with_membership(&later)),
-        ("retired", Record { successor_urls: Some(vec!["d".into()]), ..old_record.clone() }),
-        ("of a later set_number", Record { set_number: 2, ..old_record.clone() }),
-        ("of another set", Record { store_ids: [1].into(), ..old_record }),
+        ("retired", StoreRecord { successor_urls: Some(vec!["d".into()]), ..old_record.clone() }),
+        ("of a later set_number", StoreRecord { set_number: 2, ..old_record.clone() }),
+        ("of another set", StoreRecord { store_ids: [1].into(), ..old_record }),
     ] {
         let mut fixture = Fixture::with_ceiling(10);
         // The writer has read the records before they change.
@@ -156,12 +159,13 @@ fn neither_writes_nor_counts_a_record_that_is_not_its_own() {
 
 #[test]
 fn takes_over_the_records_of_an_earlier_epoch() {
-    let earlier = Record { owner: ORIGIN, pending_restore: Some(ORIGIN), ..create_old_record(10) };
-    let retired = Record { successor_urls: Some(vec!["d".into()]), ..earlier.clone() };
+    let earlier =
+        StoreRecord { owner: ORIGIN, pending_restore: Some(ORIGIN), ..create_old_record(10) };
+    let retired = StoreRecord { successor_urls: Some(vec!["d".into()]), ..earlier.clone() };
     let mut fixture = Fixture::new([Some(earlier.clone()), Some(earlier), Some(retired)]);
     assert!(fixture.write_record(create_record(10)).is_complete());
     for index in ALL {
-        let Record { owner, pending_restore, successor_urls, .. } =
+        let StoreRecord { owner, pending_restore, successor_urls, .. } =
             fixture.find_stored(index).unwrap();
         assert_eq!((owner, pending_restore, successor_urls), (OWNER, None, None));
     }
@@ -175,16 +179,16 @@ fn creates_no_record() {
 }
 
 #[test]
-fn fills_the_placeholders_of_an_earlier_release() {
-    let placeholder = Record { set_number: 0, store_ids: [].into(), ..create_old_record(5) };
-    let mut fixture = Fixture::new(ALL.map(|_| Some(placeholder.clone())));
+fn fills_the_stubs_of_an_earlier_release() {
+    let stub = StoreRecord { set_number: 0, store_ids: [].into(), ..create_old_record(5) };
+    let mut fixture = Fixture::new(ALL.map(|_| Some(stub.clone())));
     assert!(fixture.write_record(create_old_record(10)).is_complete());
     assert_eq!(fixture.list_ceilings(), [Some(10); 3]);
 }
 
 #[test]
 fn keeps_the_ceilings_of_a_member_that_has_missed_the_upgrade_and_a_change() {
-    let lagging = Record { set_number: 0, ..create_old_record(30) };
+    let lagging = StoreRecord { set_number: 0, ..create_old_record(30) };
     let mut fixture =
         Fixture::new([Some(create_record(10)), Some(create_record(10)), Some(lagging)]);
     assert!(fixture.write_record(create_record(20)).is_complete());
@@ -194,7 +198,7 @@ fn keeps_the_ceilings_of_a_member_that_has_missed_the_upgrade_and_a_change() {
 /// Store `c` was emptied, and is enrolled again.
 #[test]
 fn joint_write_needs_a_majority_of_each_set_and_fills_the_enrolled_store() {
-    let enrolled = Record { nonce: 9, keys: Vec::new(), ..create_record(0) };
+    let enrolled = StoreRecord { nonce: 9, keys: Vec::new(), ..create_record(0) };
     let mut fixture =
         Fixture::new([Some(create_record(30)), Some(create_record(10)), Some(enrolled)]);
     let mut joint = create_membership("abc", MembershipRevision { set_number: 2, ..REVISION });
@@ -227,8 +231,9 @@ fn never_lowers_a_format_and_keeps_the_fields_of_format_2() {
     let fields = Format2Fields { known_urls, ..Default::default() };
     let formats = [RecordFormat::V1, RecordFormat::V2(fields.into()), RecordFormat::V3];
     let membership = create_membership("abc", MembershipRevision { set_number: 0, ..REVISION });
-    let create_value =
-        |format, ceiling| Record { format, ..create_record(ceiling) }.with_membership(&membership);
+    let create_value = |format, ceiling| {
+        StoreRecord { format, ..create_record(ceiling) }.with_membership(&membership)
+    };
     let mut fixture = Fixture::new(formats.clone().map(|format| Some(create_value(format, 10))));
     fixture.set = RecordSet::new(membership.clone(), &[]);
     let list_formats =

@@ -7,7 +7,7 @@ use leafsign_protocol::{Attributes, MessageDigest, TokenHash, decode};
 use super::fixture::*;
 use crate::state::contexts::CONTEXT_WINDOW_LEN;
 use crate::state::*;
-use crate::storage::{Record, parse_records_at};
+use crate::storage::{ArchiveRecord, parse_records_at};
 
 const LOGIN_TOKEN: TokenHash = TokenHash([4; 32]);
 
@@ -55,10 +55,10 @@ fn scan_archive(fixture: &Fixture) -> (Vec<u64>, Vec<(u64, AuditRecord)>) {
         let offset = range.start as u64;
         state.extend_audit_chain(&mut scan, offset, record.clone());
         match &record {
-            Record::Blob { kind, bytes } if *kind == BlobKind::Context as u8 => {
+            ArchiveRecord::Blob { kind, bytes } if *kind == BlobKind::Context as u8 => {
                 contexts.insert(offset, decode(bytes).unwrap());
             }
-            Record::Binding(binding) => {
+            ArchiveRecord::Binding(binding) => {
                 let context_offset = Context::find_offset(binding).unwrap_or(offset);
                 assert_eq!(context_offset / CONTEXT_WINDOW_LEN, offset / CONTEXT_WINDOW_LEN);
                 bindings.push((offset, state.convert_to_audit_record(record, &contexts).unwrap()));

@@ -188,7 +188,7 @@ fn create_log() -> Vec<Entry> {
         create_change(AdminEvent::RevokeCertificates(
             leafsign_protocol::operator::RevokedCertificates {
                 authority: "0a".into(),
-                generation: 2,
+                series: 2,
                 serial_numbers: ["0b".into()].into(),
             },
         )),

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use super::fixture::*;
 use crate::state::*;
 use crate::storage::{
-    Archive, FileSystem, MemoryFileSystem, Record, StorageError, StorageOptions, parse_records_at,
+    Archive, ArchiveRecord, FileSystem, MemoryFileSystem, StorageError, StorageOptions,
+    parse_records_at,
 };
 
 const SEGMENT_HEADER_LEN: u64 = 32;
@@ -22,7 +23,7 @@ fn read_records(archive: &Archive) -> Vec<u8> {
 fn list_blobs(archive: &Archive, expected_kind: BlobKind) -> Vec<(u64, Vec<u8>)> {
     let records = read_records(archive);
     Vec::from_iter(parse_records_at(&records, 0).filter_map(|item| match item.unwrap() {
-        (range, Record::Blob { kind, bytes }) if kind == expected_kind as u8 => {
+        (range, ArchiveRecord::Blob { kind, bytes }) if kind == expected_kind as u8 => {
             Some((range.start as u64, bytes.to_vec()))
         }
         _ => None,

@@ -41,7 +41,7 @@ fn create_tree(params: &str) -> (StoredTree, TreeSecret, Archive, JobContext) {
         is_parallel: false,
         fill_random: Box::new(|bytes| bytes.fill(7)),
         archive: archive.create_reader().into(),
-        checkpoint_file: CheckpointFile { generation: 0, checkpoint: None }.into(),
+        checkpoint_file: CheckpointFile { install_count: 0, checkpoint: None }.into(),
         computed_summaries: Default::default(),
         tree_searches: Default::default(),
         leaf_files: archive.get_leaf_files().clone(),

@@ -19,7 +19,7 @@ use super::terms::{
     compute_leaf_term, mix_bits,
 };
 use crate::archive::checksums::Checksums;
-use crate::archive::record::{BindingRecord, Record};
+use crate::archive::record::{ArchiveRecord, BindingRecord};
 use crate::archive::segments::Segments;
 use crate::{Result, StorageError};
 
@@ -215,9 +215,11 @@ impl ChunkEntries {
         _ = segments.scan_records(starts, |range, record| {
             entries.add_zone_record(range.start, record.get_time_ms());
             match record {
-                Record::Binding(binding) => entries.add_binding(hasher, range.start, &binding),
-                Record::Blob { .. } => {}
-                Record::Placeholder(requests) => {
+                ArchiveRecord::Binding(binding) => {
+                    entries.add_binding(hasher, range.start, &binding)
+                }
+                ArchiveRecord::Blob { .. } => {}
+                ArchiveRecord::Placeholder(requests) => {
                     entries.placeholders.push(Placeholder { range: range.clone(), requests })
                 }
             }

@@ -63,7 +63,7 @@ use self::placeholders::PlaceholderIndex;
 pub use self::prepare::PlannedLookup;
 use self::prepare::{RetryReads, SpeculativeReads};
 use self::read_pool::ReadPool;
-use self::recent::{CHUNKS_PER_GENERATION, RecentFilter};
+use self::recent::{CHUNKS_PER_WINDOW, RecentFilter};
 use self::result_cache::ResultCache;
 pub use self::run::{Run, parse_file_name, remove_other_files};
 pub use self::run_file::{FILE_HEADER_LEN as RUN_HEADER_LEN, IndexFileVerifier, RunFile};
@@ -71,7 +71,7 @@ pub use self::tail::TailIndex;
 use self::terms::{Request, TermHasher, ZONE_LEN, mix_bits};
 pub use self::view::IndexView;
 pub use super::record::Placeholder;
-use super::record::{BindingRecord, Record, parse_records_at};
+use super::record::{ArchiveRecord, BindingRecord, parse_records_at};
 use super::writer::{Writer, start_thread};
 use crate::{Result, StorageError, StorageOptions};
 
@@ -209,8 +209,8 @@ impl RequestIndex {
             let memtable = std::mem::replace(&mut self.open_memtable, next_memtable);
             self.closed_memtables.push_back(memtable);
             self.closed_chunk_count += 1;
-            if self.closed_chunk_count.is_multiple_of(CHUNKS_PER_GENERATION) {
-                self.recent_filter.start_generation(range.end);
+            if self.closed_chunk_count.is_multiple_of(CHUNKS_PER_WINDOW) {
+                self.recent_filter.start_window(range.end);
             }
         }
     }
@@ -320,9 +320,9 @@ impl RequestIndex {
             let (range, record) = item?;
             let range = offset + range.start as u64..offset + range.end as u64;
             match &record {
-                Record::Binding(binding) => self.insert_record(range, Some(binding)),
-                Record::Blob { .. } => self.insert_record(range, None),
-                Record::Placeholder(requests) => {
+                ArchiveRecord::Binding(binding) => self.insert_record(range, Some(binding)),
+                ArchiveRecord::Blob { .. } => self.insert_record(range, None),
+                ArchiveRecord::Placeholder(requests) => {
                     let placeholder = [Placeholder { range: range.clone(), requests: *requests }];
                     self.catalog.segments.add_placeholder_suspect(range.start);
                     self.placeholders.insert_placeholders(&placeholder);
@@ -379,7 +379,7 @@ impl Drop for RequestIndex {
 /// Returns `None` unless `records`, which were read at `offset`, start with a binding.
 fn parse_binding(records: &[u8], offset: u64) -> Option<BindingRecord> {
     match parse_records_at(records, offset).next() {
-        Some(Ok((_, Record::Binding(binding)))) => Some(binding),
+        Some(Ok((_, ArchiveRecord::Binding(binding)))) => Some(binding),
         _ => None,
     }
 }

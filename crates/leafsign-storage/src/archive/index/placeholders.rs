@@ -9,7 +9,9 @@ use foldhash::HashMap;
 use super::terms::{Request, TermHasher, mix_bits};
 use super::{Catalog, get_request};
 use crate::Result;
-use crate::archive::record::{BindingRecord, LostRequests, Placeholder, Record, RequestHash};
+use crate::archive::record::{
+    ArchiveRecord, BindingRecord, LostRequests, Placeholder, RequestHash,
+};
 use crate::archive::segments::{PLACEHOLDER_DETAIL, Segments};
 
 #[derive(Default)]
@@ -80,7 +82,7 @@ impl Placeholder {
     pub fn read(segments: &Segments, offset: u64) -> Result<Option<Self>> {
         let mut found = None;
         _ = segments.scan_records(offset..offset + 1, |range, record| {
-            if let Record::Placeholder(requests) = record {
+            if let ArchiveRecord::Placeholder(requests) = record {
                 found = Some(Self { range, requests });
             }
             ControlFlow::Break(())
@@ -109,7 +111,7 @@ pub fn read_repaired_binding(
 ) -> Result<Option<BindingRecord>> {
     let mut found = None;
     _ = segments.scan_records(offset..offset + 1, |_, record| {
-        if let Record::Binding(binding) = record {
+        if let ArchiveRecord::Binding(binding) = record {
             found = Some(binding);
         }
         ControlFlow::Break(())

@@ -5,16 +5,16 @@ use std::hint::select_unpredictable;
 
 use super::memory::ZeroedBytes;
 
-/// A generation ends at each multiple of this many chunks, which a merge later makes one run.
-pub const CHUNKS_PER_GENERATION: u64 = 256;
+/// A window ends at each multiple of this many chunks, which a merge later makes one run.
+pub const CHUNKS_PER_WINDOW: u64 = 256;
 
 pub struct RecentFilter {
-    current: Generation,
+    current: Window,
     /// Covers the small runs that wait for their merge.
-    previous: Generation,
+    previous: Window,
 }
 
-struct Generation {
+struct Window {
     /// The offset of its first record.
     start: u64,
     /// Each request sets three bits of one word.
@@ -22,11 +22,11 @@ struct Generation {
 }
 
 impl RecentFilter {
-    /// With 104-byte records, a full generation has 6.5 bits per request.
+    /// With 104-byte records, a full window has 6.5 bits per request.
     pub fn new(start: u64, chunk_len: u64) -> Self {
         let len = 8 * (chunk_len as usize / 4).next_power_of_two();
-        let create_generation = || Generation { start, words: ZeroedBytes::new(len) };
-        Self { current: create_generation(), previous: create_generation() }
+        let create_window = || Window { start, words: ZeroedBytes::new(len) };
+        Self { current: create_window(), previous: create_window() }
     }
 
     /// Takes the page faults now, so that they stall no append.
@@ -34,7 +34,7 @@ impl RecentFilter {
         [&mut self.current, &mut self.previous].iter_mut().for_each(|table| table.words.fill(0));
     }
 
-    pub fn start_generation(&mut self, start: u64) {
+    pub fn start_window(&mut self, start: u64) {
         std::mem::swap(&mut self.current, &mut self.previous);
         self.current.start = start;
         self.current.words.fill(0);
@@ -48,7 +48,7 @@ impl RecentFilter {
     pub fn get_search_end(&self, hash: u64) -> u64 {
         let (index, mask) = (hash as usize, compute_mask(hash));
         let Self { current, previous } = self;
-        let is_absent = |generation: &Generation| !generation.words.get_word(index) & mask != 0;
+        let is_absent = |window: &Window| !window.words.get_word(index) & mask != 0;
         let end = select_unpredictable(is_absent(previous), previous.start, current.start);
         select_unpredictable(is_absent(current), end, u64::MAX)
     }

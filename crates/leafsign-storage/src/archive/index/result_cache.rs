@@ -7,8 +7,8 @@ use foldhash::HashMap;
 use super::read_ahead::ListedRecord;
 use super::terms::mix_bits;
 
-/// The retries that one generation holds.
-const MAX_GENERATION_LEN: usize = 32 << 10;
+/// The retries that one window holds.
+const MAX_WINDOW_LEN: usize = 32 << 10;
 
 /// A request's term and key ID.
 pub type RequestKey = (u64, u64);
@@ -16,7 +16,7 @@ pub type RequestKey = (u64, u64);
 pub struct ResultCache {
     /// Direct-mapped: requests, each with an offset below which it has no binding.
     absent_ends: Vec<(RequestKey, u64)>,
-    /// The current generation, and the previous one.
+    /// The current window, and the previous one.
     retries: [HashMap<RequestKey, ListedRecords>; 2],
     /// The flushed length at the last preparation, if the index was complete, had no placeholder, and
     /// listed none of the requests.
@@ -55,18 +55,18 @@ impl ResultCache {
     }
 
     pub fn find_retry(&self, request: RequestKey) -> Option<&ListedRecords> {
-        self.retries.iter().find_map(|generation| generation.get(&request))
+        self.retries.iter().find_map(|window| window.get(&request))
     }
 
     pub fn insert_retry(&mut self, request: RequestKey, listed: ListedRecords) {
-        if self.retries[0].len() == MAX_GENERATION_LEN {
+        if self.retries[0].len() == MAX_WINDOW_LEN {
             self.expire_retries();
         }
         self.retries[0].insert(request, listed);
     }
 
     pub fn has_retries(&self) -> bool {
-        self.retries.iter().any(|generation| !generation.is_empty())
+        self.retries.iter().any(|window| !window.is_empty())
     }
 
     /// Removes the retries that were inserted before the previous call.

@@ -18,7 +18,7 @@ fn migrates_version_1_through_a_crash_at_every_step() {
     let (len, expected_disk) = (STREAM.len() as u64, MemoryFileSystem::new());
     open_archive(&expected_disk, 0).unwrap().append_raw(STREAM).unwrap();
     let bindings = parse_records_at(STREAM, 0).filter_map(|item| match item.unwrap().1 {
-        Record::Binding(binding) => Some(binding),
+        ArchiveRecord::Binding(binding) => Some(binding),
         _ => None,
     });
     let bindings = Vec::from_iter(bindings);

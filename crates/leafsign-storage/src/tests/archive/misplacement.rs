@@ -460,7 +460,7 @@ fn copies_and_scans_pass_no_misplaced_record_beside_a_damaged_one() {
     write_stream(&disk, archive.get_segment_len(), start, torn_block);
     assert!(reader.read_copy(0..archive.len()).unwrap().len() as u64 <= start);
     assert!(is_corrupt(reader.read_unverified(0, end as usize)));
-    let mut visit = |_: Record<'_>| ControlFlow::Continue(());
+    let mut visit = |_: ArchiveRecord<'_>| ControlFlow::Continue(());
     assert!(is_corrupt(reader.search(&SearchFilter::default(), 0..end, u64::MAX, &mut visit)));
 }
 

@@ -13,8 +13,8 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::{
-    Archive, ArchiveReader, Attribution, BindingRecord, MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN,
-    OsFileSystem, PlannedLookup, Record, StorageError, parse_records_at,
+    Archive, ArchiveReader, ArchiveRecord, Attribution, BindingRecord, MAX_ATTRIBUTION_LEN,
+    MAX_BLOB_LEN, OsFileSystem, PlannedLookup, StorageError, parse_records_at,
 };
 
 const FIRST_SEGMENT: &str = "archive-00000000";
@@ -140,9 +140,10 @@ fn shows_appends_to_readers_only_after_flush() {
         .map(Result::unwrap)
         .map(|(range, record)| (range.start, record))
         .collect();
-    let blob_record = Record::Blob { kind: 3, bytes: &blob };
+    let blob_record = ArchiveRecord::Blob { kind: 3, bytes: &blob };
     assert!(
-        records == [(0, Record::Binding(create_binding(0, 0))), (offset as usize, blob_record)]
+        records
+            == [(0, ArchiveRecord::Binding(create_binding(0, 0))), (offset as usize, blob_record)]
     );
     for (end, max_len) in [(archive.len(), 0), (archive.len(), 1000), (offset, usize::MAX)] {
         assert_eq!(reader.read_raw(0, end, max_len).unwrap(), bytes[..offset as usize]);
@@ -222,9 +223,9 @@ fn builds_and_reloads_indexes_on_threads_with_real_files() {
 }
 
 #[test]
-fn finds_prefetched_bindings_across_filter_generations() {
+fn finds_prefetched_bindings_across_filter_windows() {
     let mut archive = open_archive(&MemoryFileSystem::new(), 0).unwrap();
-    // Three generations have 384,000 bytes.
+    // Three windows have 384,000 bytes.
     for count in (500..7000).step_by(500) {
         fill_archive(&mut archive, count - 500..count);
         assert!(!prepare_numbers(&mut archive, 0..count + 20, count % 1000 == 0));

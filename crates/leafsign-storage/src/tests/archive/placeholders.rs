@@ -48,7 +48,7 @@ pub fn list_refused_numbers(archive: &Archive) -> Vec<u64> {
 pub fn list_damaged_numbers(intact: &[u8], damaged: &[u8]) -> Vec<u64> {
     let records = parse_records_at(intact, 0).map(Result::unwrap);
     let numbers = records.filter_map(|(range, record)| match record {
-        Record::Binding(binding) if intact[range.clone()] != damaged[range] => {
+        ArchiveRecord::Binding(binding) if intact[range.clone()] != damaged[range] => {
             Some(binding.leaf_index)
         }
         _ => None,
@@ -259,8 +259,7 @@ fn finds_no_placeholder_after_the_end_of_the_archive() {
 /// Damages the binding `number`.
 fn damage_binding(disk: &MemoryFileSystem, len: u64, number: u64) {
     let stream = read_stream(&open_archive(&disk.deep_copy(), len).unwrap().create_reader());
-    let is_selected =
-        |record: &Record| matches!(record, Record::Binding(it) if it.leaf_index == number);
+    let is_selected = |record: &ArchiveRecord| matches!(record, ArchiveRecord::Binding(it) if it.leaf_index == number);
     let (range, _) =
         parse_records_at(&stream, 0).flatten().find(|(_, it)| is_selected(it)).unwrap();
     let offset = range.start as u64;

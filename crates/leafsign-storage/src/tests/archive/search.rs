@@ -100,11 +100,15 @@ fn read_pages(
     let (mut found, mut cursor) = (Vec::new(), Some(range.start));
     while let Some(start) = cursor {
         let max_count = found.len() + 1 + generate_skewed(rng, 12) as usize;
-        let mut visit = |record: Record<'_>| {
+        let mut visit = |record: ArchiveRecord<'_>| {
             if found.len() == max_count {
                 return ControlFlow::Break(());
             }
-            found.push(if let Record::Binding(binding) = record { Some(binding) } else { None });
+            found.push(if let ArchiveRecord::Binding(binding) = record {
+                Some(binding)
+            } else {
+                None
+            });
             ControlFlow::Continue(())
         };
         let max_read_len = generate_skewed(rng, 24);
@@ -159,8 +163,8 @@ fn finds_one_record_without_scanning_the_archive() {
         SearchFilter { since_ms: Some(binding.wall_time_ms), ..unset() },
     ] {
         let mut match_count = 0;
-        let mut visit = |record: Record<'_>| {
-            assert_eq!(record, Record::Binding(binding.clone()));
+        let mut visit = |record: ArchiveRecord<'_>| {
+            assert_eq!(record, ArchiveRecord::Binding(binding.clone()));
             match_count += 1;
             ControlFlow::Continue(())
         };
@@ -174,7 +178,7 @@ fn finds_one_record_without_scanning_the_archive() {
 fn stops_at_the_first_read_beyond_its_budget() {
     let (archive, _) = create_random_archive(&mut Rng::with_seed(1), 200_000, 20_000);
     let filter = SearchFilter::default();
-    let visit = &mut |_: Record<'_>| ControlFlow::Continue(());
+    let visit = &mut |_: ArchiveRecord<'_>| ControlFlow::Continue(());
     let cursor = archive.create_reader().search(&filter, 0..archive.len(), 100_000, visit).unwrap();
     assert!(cursor.is_some_and(|cursor| (100_000..archive.len() / 2).contains(&cursor)));
 }

@@ -167,8 +167,8 @@ impl State {
         if model.has_mutant(Mutant::PassesMarkByPosition) {
             return (log.get_ballot(), log.get_len()) >= (mark.get_ballot(), mark.get_len());
         }
-        if log.passes(mark) || !model.config.has_checkpoints {
-            return log.passes(mark);
+        if log.covers_mark(mark) || !model.config.has_checkpoints {
+            return log.covers_mark(mark);
         }
         let checkpoint = match model.mutant {
             Some(Mutant::CheckpointsUncommittedEntries) => log,

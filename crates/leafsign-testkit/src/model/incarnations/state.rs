@@ -187,7 +187,7 @@ impl State {
             }
             let marks = self.entries[1..].iter().map(|entry| entry.log);
             let marks =
-                marks.filter(|mark| mark.get_ballot() >= head.vote && mark.passes(head.mark));
+                marks.filter(|mark| mark.get_ballot() >= head.vote && mark.covers_mark(head.mark));
             actions.extend(marks.map(|mark| Action::Acknowledge { slot, mark, writer }));
         }
     }
@@ -245,7 +245,7 @@ impl State {
     fn is_elected(&self, model: &IncarnationsModel, last: &Entry, ballot: Ballot) -> bool {
         let election = &self.elections[usize::from(ballot) - 1];
         let mut senders: BySlot<_> = std::array::from_fn(|slot| {
-            let vote = election.votes[slot].filter(|vote| last.log.passes(vote.mark))?;
+            let vote = election.votes[slot].filter(|vote| last.log.covers_mark(vote.mark))?;
             let is_superseded = last.incarnations[slot] > vote.incarnation
                 && !model.has_mutant(Mutant::IgnoresLaterIncarnation);
             Some(if is_superseded { vote.sender.min(Sender::Unconfirmed) } else { vote.sender })
@@ -253,7 +253,7 @@ impl State {
         let has_majority = has_majority(model, last.log, &senders);
         if has_majority && model.has_mutant(Mutant::CountsReadAsVote) {
             for (sender, SlotState { head, .. }) in senders.iter_mut().zip(self.slots) {
-                let would_vote = head.vote <= ballot && last.log.passes(head.mark);
+                let would_vote = head.vote <= ballot && last.log.covers_mark(head.mark);
                 *sender = sender.or(would_vote.then_some(Sender::Proxy));
             }
         }

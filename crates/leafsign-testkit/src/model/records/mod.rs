@@ -69,8 +69,8 @@ pub enum Mutant {
     FillsLostRecord,
     /// A snapshot from the move creates a record that was lost after the move.
     FillsFromSnapshot,
-    /// A move retires the old records before each new store has a placeholder.
-    OmitsPlaceholders,
+    /// A move retires the old records before each new store has a stub record.
+    OmitsStubs,
     /// A restore inherits the ceilings of old records of which no majority is retired.
     InheritsWithoutRetirement,
     /// A restore inherits ceilings although a new store has no record.
@@ -91,8 +91,8 @@ pub enum Purpose {
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Action {
-    /// Writes a placeholder to a store that only the next set has.
-    WritePlaceholder {
+    /// Writes a stub record to a store that only the next set has.
+    WriteStub {
         epoch: u8,
         store: usize,
     },

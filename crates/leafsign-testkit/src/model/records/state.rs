@@ -31,7 +31,7 @@ struct Record {
     ceiling: u8,
     is_retired: bool,
     /// It belongs to no set's stores, and shows that its store has held no later one.
-    is_placeholder: bool,
+    is_stub: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
@@ -115,14 +115,14 @@ impl Protocol for State {
 
     fn apply_action(&mut self, model: &RecordsModel, action: Action) {
         match action {
-            Action::WritePlaceholder { epoch, store } => {
+            Action::WriteStub { epoch, store } => {
                 let set_number = self.get_history_mut(epoch).set_number;
                 self.records[store] = Some(Record {
                     set_number,
                     owner: epoch,
                     ceiling: 0,
                     is_retired: true,
-                    is_placeholder: true,
+                    is_stub: true,
                 });
             }
             Action::BeginWrite { epoch, purpose } => self.begin_write(model, epoch, purpose),
@@ -274,16 +274,16 @@ impl State {
         };
         let is_next_list_known = usize::from(own.set_number) + 1 < model.config.store_lists.len();
         let mut may_retire = is_serving && self.remaining.moves > 0 && is_next_list_known;
-        if may_retire && !model.has_mutant(Mutant::OmitsPlaceholders) {
+        if may_retire && !model.has_mutant(Mutant::OmitsStubs) {
             let stores = model.get_stores(own.set_number + 1) & !model.get_stores(own.set_number);
             // The order of the writes does not matter, since nothing reads a part of them.
             if let Some(store) = list_bits(stores).find(|store| {
-                self.records[*store].is_none_or(|it| !it.is_placeholder || it.owner != epoch)
+                self.records[*store].is_none_or(|it| !it.is_stub || it.owner != epoch)
             }) {
                 may_retire = false;
                 let mut records = list_bits(stores).filter_map(|store| self.records[store]);
                 if records.all(|it| it.owner <= epoch && it.set_number <= own.set_number) {
-                    actions.push(Action::WritePlaceholder { epoch, store });
+                    actions.push(Action::WriteStub { epoch, store });
                 }
             }
         }
@@ -459,7 +459,7 @@ impl State {
         let filled = records.iter().flatten().filter(|record| record.set_number == set_number);
         let retired_stores = Vec::from_iter(list_bits(model.get_stores(earlier)).filter(|store| {
             self.records[*store].is_some_and(|record| {
-                (record.set_number, record.is_placeholder) == (earlier, false)
+                (record.set_number, record.is_stub) == (earlier, false)
                     && (record.is_retired || model.has_mutant(Mutant::InheritsWithoutRetirement))
             })
         }));

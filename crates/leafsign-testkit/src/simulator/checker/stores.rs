@@ -6,7 +6,7 @@ use std::sync::Arc;
 use leafsign_ledger::STORE_TIMEOUT;
 use leafsign_ledger::consensus::is_majority;
 use leafsign_ledger::reservations::{
-    CeilingId, Content, Head, HeadRedirect, MembershipRevision, ObjectName, Record,
+    CeilingId, Content, Head, HeadRedirect, MembershipRevision, ObjectName, StoreRecord,
 };
 use leafsign_protocol::{Mark, ReplicaId, Slot, SlotSet, Term};
 
@@ -15,7 +15,7 @@ use crate::simulator::report::{Property, Violation, ensure};
 use crate::simulator::store::{Store, parse_store_index};
 
 /// By store index.
-type Records = BTreeMap<usize, Arc<Record>>;
+type Records = BTreeMap<usize, Arc<StoreRecord>>;
 
 /// A store's ID and its nonce.
 type Member = (u64, u64);
@@ -26,7 +26,7 @@ type Members = BTreeSet<Member>;
 pub struct StoreContents {
     records: Records,
     /// By generation and member, the highest ceilings that it has had, even if its store was emptied since.
-    written_records: BTreeMap<(u8, Member), Record>,
+    written_records: BTreeMap<(u8, Member), StoreRecord>,
     /// By generation, revision and sets, the members that have held each membership.
     holders: BTreeMap<(u8, MembershipRevision, Vec<Members>), Members>,
     heads: BTreeMap<(usize, Slot), Head>,
@@ -40,7 +40,7 @@ pub struct StoreContents {
     released_slots: BTreeMap<Slot, [usize; 2]>,
     /// Until when the requests of a slot to a store may fail.
     failure_ends_ms: BTreeMap<(usize, Slot), u64>,
-    /// The IDs of which a rollback may have revived a head, a release or a reservation.
+    /// The IDs of which a rollback may have revived a head, a release or an intent.
     rolled_back_ids: BTreeSet<ReplicaId>,
     /// The terms for which a head has held a vote.
     terms: BTreeSet<Term>,
@@ -294,7 +294,11 @@ impl Checker {
     }
 
     /// Checks that a write lowers neither the owner nor the revision, and no ceiling of a member (S1, S11).
-    fn check_record(&mut self, store_index: usize, record: Arc<Record>) -> Result<(), Violation> {
+    fn check_record(
+        &mut self,
+        store_index: usize,
+        record: Arc<StoreRecord>,
+    ) -> Result<(), Violation> {
         self.count_event("record_writes");
         tracing::debug!(owner = %record.owner, record.nonce, ?record.membership, ?record.keys);
         let (generation, member) = (record.owner.get_generation(), (record.store_id, record.nonce));

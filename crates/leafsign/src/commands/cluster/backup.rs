@@ -45,7 +45,7 @@ const SCRUB_STEP_SECONDS: u64 = 2000;
 /// A replica closes a checkpoint's export if it is not read, as during a slow upload.
 const EXPORT_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 
-/// A continuous backup of an unchanged ledger adds a generation this often, whatever the state's length.
+/// A continuous backup of an unchanged ledger adds a restore point this often, whatever the state's length.
 /// The alert on an old backup fires after twice as long.
 const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(300);
 
@@ -53,11 +53,11 @@ const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(300);
 pub(super) fn describe_recovery_generation(mark: Mark) -> String {
     match mark.epoch().get_generation() {
         0 => String::new(),
-        generation => format!(", in recovery generation {generation}"),
+        number => format!(", in recovery generation {number}"),
     }
 }
 
-/// Returns a clause for a generation that lacks records whose loss is accepted, and otherwise nothing.
+/// Returns a clause for a restore point that lacks records whose loss is accepted, and otherwise nothing.
 pub(super) fn describe_accepted_loss(byte_count: u64) -> String {
     match byte_count {
         0 => String::new(),
@@ -69,10 +69,10 @@ pub(super) fn describe_accepted_loss(byte_count: u64) -> String {
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A directory, or an s3://, gs:// or az:// URL; a generation is added to the backup there
+    /// A directory, or an s3://, gs:// or az:// URL; a restore point is added to the backup there
     #[arg(long, value_name = "PATH_OR_URL", visible_alias = "output")]
     output_directory: PathBuf,
-    /// Keep one generation per day for this long, besides the recent and the hourly ones
+    /// Keep one restore point per day for this long, besides the recent and the hourly ones
     #[arg(long, default_value_t = 30, value_name = "DAYS")]
     keep_days: u32,
     /// Repeat until interrupted, and wait through outages
@@ -150,7 +150,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     }
     // A blocking task may still use the runtime.
     job.close_backup();
-    ensure!(args.continuous, "interrupted; the backup's earlier generations are valid");
+    ensure!(args.continuous, "interrupted; the backup's earlier restore points are valid");
     Ok(())
 }
 
@@ -176,7 +176,7 @@ impl BackupJob<'_> {
             };
             let result = match source {
                 Ok(source) => {
-                    let result = self.add_generation(&source).await;
+                    let result = self.add_restore_point(&source).await;
                     self.close_backup();
                     self.failed_slot = result.is_err().then_some(source.slot);
                     result
@@ -215,7 +215,7 @@ impl BackupJob<'_> {
         Ok(ReplicaSource { operator, slot })
     }
 
-    async fn add_generation(
+    async fn add_restore_point(
         &mut self,
         source: &ReplicaSource<'_>,
     ) -> Result<SavedState, BackupError> {
@@ -265,9 +265,10 @@ impl BackupJob<'_> {
             let name = piece.get_name();
             return Err(BackupError::Transient(anyhow!("{name} is damaged, and needs a repair")));
         }
-        // The generation is complete, so a retry would only add another.
-        let removal = self
-            .access_backup(|backup| Ok(backup.remove_expired_generations(self.args.keep_days)))?;
+        // The restore point is complete, so a retry would only add another.
+        let removal = self.access_backup(|backup| {
+            Ok(backup.remove_expired_restore_points(self.args.keep_days))
+        })?;
         if let Err(error) = removal {
             eprintln!(
                 "warning: the backup {} grows until its expired objects can be deleted: {error}",
@@ -277,7 +278,7 @@ impl BackupJob<'_> {
         self.scrub_position = scrub_position;
         // A bucket has no lock, so another writer may have removed an object.
         self.open_backup()?;
-        self.access_backup(|backup| backup.select_generation(Some(number)).map(drop))?;
+        self.access_backup(|backup| backup.select_restore_point(Some(number)).map(drop))?;
 
         source.record_backup(&checkpoint).await;
         let interval = Duration::from_secs(self.args.interval.into());
@@ -286,7 +287,7 @@ impl BackupJob<'_> {
             self.index_upload.update_index(source.operator, &self.backup, &checkpoint, deadline);
         if let Err(error) = upload.await {
             eprintln!(
-                "warning: the generation is saved, but the copy of the index is not updated: {error:#}"
+                "warning: the restore point is saved, but the copy of the index is not updated: {error:#}"
             );
         }
         let lost_ranges = self.access_backup(|backup| Ok(backup.list_placeholder_ranges()))?;
@@ -294,7 +295,7 @@ impl BackupJob<'_> {
             lost_ranges.into_iter().partition(|range| facts.accepted_losses.covers_range(range));
         if let Some(first) = lost_ranges.first() {
             let error = anyhow!(
-                "generation {number} is saved and can be restored, but lacks {} bytes of records \
+                "restore point {number} is saved and can be restored, but lacks {} bytes of records \
                  that are damaged on every running replica, the first at archive offset {}; see \
                  `leafsign cluster status`",
                 count_bytes(&lost_ranges),
@@ -355,7 +356,7 @@ impl BackupJob<'_> {
             } else if self.access_backup(|backup| Ok(backup.discard_superseded_piece(piece)))? {
                 eprintln!(
                     "warning: {name} is damaged or missing, and later generations have replaced \
-                     its records; the generations that need it will be removed"
+                     its records; the restore points that need it will be removed"
                 );
             } else {
                 let error = anyhow!(
@@ -377,13 +378,13 @@ impl BackupJob<'_> {
             eprintln!("warning: {} was damaged or missing; wrote it again", page.get_name());
         }
         for name in &damage.unreadable_names {
-            eprintln!("warning: {name} is unreadable; its generation is kept");
+            eprintln!("warning: {name} is unreadable; its restore point is kept");
         }
         for name in &damage.other_names {
-            eprintln!("warning: {name} is damaged or missing; its generation will be removed");
+            eprintln!("warning: {name} is damaged or missing; its restore point will be removed");
         }
         self.access_backup(|backup| {
-            backup.discard_generations(&damage.other_names);
+            backup.discard_restore_points(&damage.other_names);
             Ok(())
         })
     }
@@ -400,7 +401,7 @@ impl BackupJob<'_> {
         let get_hashes = async || {
             cached_hashes.get_or_init(|| source.fetch_block_hashes(mark, &prefix)).await.clone()
         };
-        // A later run repeats what fails here, and this generation still has the new records.
+        // A later run repeats what fails here, and this restore point still has the new records.
         if list_ranges()?.is_none() {
             let Some(hashes) = get_hashes().await else { return Ok(()) };
             self.update_backup(move |backup| backup.compare_prefix(&hashes)).await?;
@@ -489,7 +490,7 @@ impl BackupJob<'_> {
     }
 }
 
-/// Sleeps for `interval`, and for further ones while a large state is unchanged, since each generation
+/// Sleeps for `interval`, and for further ones while a large state is unchanged, since each restore point
 /// makes every replica and the backup write the whole state. Returns the time that it has slept.
 async fn wait_for_next_run(operator: &Operator, interval: Duration, saved: SavedState) -> Duration {
     let max_duration = scale_interval(interval, saved.len, MAX_IDLE_INTERVAL);

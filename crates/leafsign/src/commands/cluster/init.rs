@@ -149,7 +149,7 @@ pub(super) fn print_report(
     for name in &report.revoked {
         text += &format!("revoked the earlier certificates of {name}\n");
     }
-    if report.is_new_generation {
+    if report.is_new_series {
         text += "\nThe authority directory is a restored copy, which may lack revocations, so every \
                  earlier certificate is revoked.\nEvery node and operator needs its new directory. \
                  To keep a running cluster serving, first copy all directories without their \
@@ -159,7 +159,7 @@ pub(super) fn print_report(
         "nodes": nodes,
         "issued": report.issued,
         "revoked": report.revoked,
-        "is_new_generation": report.is_new_generation,
+        "is_new_generation": report.is_new_series,
     });
     print_result(options, &document, |_| format!("{text}\n{next_steps}"))?;
     Ok(())

@@ -10,7 +10,7 @@ use tokio::task::block_in_place;
 
 use super::status::{ClusterStatus, State};
 use crate::GlobalOptions;
-use crate::backup_location::{SourceOptions, suggest_generation};
+use crate::backup_location::{SourceOptions, suggest_restore_point};
 use crate::deployment::OPERATOR_FILE;
 use crate::operator::Operator;
 use crate::output::{print_result, quote_path};
@@ -46,45 +46,45 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         );
     }
     let data_dir_name = args.data_dir.display();
-    let (generation, is_partial) = block_in_place(|| {
-        let (location, backup, generation) = args.source.open_backup()?;
+    let (restore_point, is_partial) = block_in_place(|| {
+        let (location, backup, restore_point) = args.source.open_backup()?;
         let thread_count = std::thread::available_parallelism()?.get();
         let mut options = StorageOptions { thread_count, ..StorageOptions::default() };
         leafsign_process::fill_random(&mut options.hash_seed);
         let describe_failure = || format!("cannot restore {location} into {data_dir_name}");
         let target = OsFileSystem::open(&args.data_dir).with_context(describe_failure)?;
-        let find_obstacle = || backup.find_background_obstacle(&generation);
+        let find_obstacle = || backup.find_background_obstacle(&restore_point);
         let mut is_partial = args.in_background;
         if is_partial && let Some(cause) = find_obstacle().with_context(describe_failure)? {
-            eprintln!("note: copying the whole generation first, since {cause}");
+            eprintln!("note: copying the whole restore point first, since {cause}");
             is_partial = false;
         } else if !is_partial
-            && generation.archive_len > MAX_QUIET_LEN
+            && restore_point.archive_len > MAX_QUIET_LEN
             && matches!(find_obstacle(), Ok(None))
         {
-            let len = generation.archive_len;
+            let len = restore_point.archive_len;
             eprintln!(
                 "note: copying {len} bytes first; with --in-background, the ledger signs meanwhile"
             );
         }
         let result = match is_partial {
             true => {
-                let source = (&generation, &*location.format_absolute()?);
+                let source = (&restore_point, &*location.format_absolute()?);
                 backup.restore_in_background(source, Arc::new(target), &options)
             }
-            false => backup.restore_into(&generation, Arc::new(target), &options),
+            false => backup.restore_into(&restore_point, Arc::new(target), &options),
         };
         result
-            .map_err(|error| suggest_generation(&backup, error))
+            .map_err(|error| suggest_restore_point(&backup, error))
             .with_context(describe_failure)?;
-        anyhow::Ok((generation, is_partial))
+        anyhow::Ok((restore_point, is_partial))
     })?;
 
     let text = format!(
         "restored {data_dir_name} to {}{}{}\nStart the replicas and a signer, then run:\n  leafsign \
          recover --operator-config {} --restored",
-        format_time(generation.wall_time_ms),
-        super::backup::describe_recovery_generation(generation.mark),
+        format_time(restore_point.wall_time_ms),
+        super::backup::describe_recovery_generation(restore_point.mark),
         if is_partial {
             "; keep the backup readable for this replica until it is a full copy"
         } else {
@@ -93,11 +93,11 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         args.operator_config.as_deref().map_or(OPERATOR_FILE.into(), quote_path)
     );
     let document = serde_json::json!({
-        "wall_time_ms": generation.wall_time_ms,
-        "archive_len": generation.archive_len,
-        "generation": generation.number,
+        "wall_time_ms": restore_point.wall_time_ms,
+        "archive_len": restore_point.archive_len,
+        "generation": restore_point.number,
         "in_background": is_partial,
-        "recovery_generation": generation.mark.epoch().get_generation(),
+        "recovery_generation": restore_point.mark.epoch().get_generation(),
     });
     print_result(options, &document, |_| text)?;
     Ok(())

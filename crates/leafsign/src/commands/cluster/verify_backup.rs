@@ -7,7 +7,7 @@ use leafsign_ledger::backup::Verification;
 
 use super::backup::describe_accepted_loss;
 use crate::GlobalOptions;
-use crate::backup_location::{SourceOptions, suggest_generation};
+use crate::backup_location::{SourceOptions, suggest_restore_point};
 use crate::node::KeySource;
 use crate::output::{format_table_with_header, print_result};
 use crate::time::format_time;
@@ -33,8 +33,8 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     let source = args.key_encryption_key_file.map(KeySource::File).or(command);
     let keys = source.map(|source| tokio::runtime::Handle::current().block_on(source.read_keys()));
     let key = keys.transpose()?.map(|keys| keys.create_key());
-    let (location, backup, generation) = args.source.open_backup()?;
-    let number = generation.number;
+    let (location, backup, restore_point) = args.source.open_backup()?;
+    let number = restore_point.number;
     let Verification {
         record_count,
         binding_count,
@@ -46,13 +46,14 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         lacks_audit_records,
         has_other_prefix,
         is_prefix_accepted,
-    } = (backup.verify_generation(&generation, key.as_ref()))
-        .map_err(|error| suggest_generation(&backup, error))
-        .with_context(|| format!("generation {number} of {location} fails verification"))?;
-    let errors = backup.verify_other_objects(&generation).with_context(|| location.to_string())?;
+    } = (backup.verify_restore_point(&restore_point, key.as_ref()))
+        .map_err(|error| suggest_restore_point(&backup, error))
+        .with_context(|| format!("restore point {number} of {location} fails verification"))?;
+    let errors =
+        backup.verify_other_objects(&restore_point).with_context(|| location.to_string())?;
     if let Some(error) = errors.first() {
         bail!(
-            "generation {number} of {location} is intact, but {} other objects are damaged, which \
+            "restore point {number} of {location} is intact, but {} other objects are damaged, which \
              `leafsign cluster backup` repairs or removes: {error}",
             errors.len()
         );
@@ -60,14 +61,14 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     let damaged_parts = backup.list_damaged_index_parts().with_context(|| location.to_string())?;
     if let Some(name) = damaged_parts.first() {
         bail!(
-            "generation {number} of {location} is intact, but {} parts of the copy of the index are \
+            "restore point {number} of {location} is intact, but {} parts of the copy of the index are \
              damaged, such as {name}; delete them, and start `leafsign cluster backup` again",
             damaged_parts.len()
         );
     }
     ensure!(
         placeholder_count == 0,
-        "generation {number} of {location} can be restored, but has {placeholder_count} placeholders \
+        "restore point {number} of {location} can be restored, but has {placeholder_count} placeholders \
          for records that the ledger had lost"
     );
     let is_chain_verified = audit_chain_failure.is_none();
@@ -77,46 +78,45 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     let lacks_records = is_prefix_accepted || (accepted_loss_len > 0 && lacks_audit_records);
     if let Some(cause) = audit_chain_failure.filter(|_| !lacks_records).or(prefix_failure) {
         bail!(
-            "generation {number} of {location} can be restored, but records in it were overwritten: \
+            "restore point {number} of {location} can be restored, but records in it were overwritten: \
              {cause}. Run `leafsign cluster backup` once the ledger has verified its archive: the new \
-             generation gets the ledger's records"
+             restore point gets the ledger's records"
         );
     }
 
-    let generations = Vec::from_iter(
-        backup
-            .list_generations()
-            .map(|generation| (generation, backup.find_missing_object(generation).is_none())),
-    );
-    let recovery_generation = generation.mark.epoch().get_generation();
+    let restore_points =
+        Vec::from_iter(backup.list_restore_points().map(|restore_point| {
+            (restore_point, backup.find_missing_object(restore_point).is_none())
+        }));
+    let recovery_generation = restore_point.mark.epoch().get_generation();
     let document = serde_json::json!({
         "generation": number,
         "recovery_generation": recovery_generation,
         "sectorless_key_count": sectorless_key_count,
-        "wall_time_ms": generation.wall_time_ms,
-        "archive_len": generation.archive_len,
+        "wall_time_ms": restore_point.wall_time_ms,
+        "archive_len": restore_point.archive_len,
         "record_count": record_count,
         "binding_count": binding_count,
         "key_count": key_count,
         "audit_chain_verified": is_chain_verified,
         "accepted_loss_len": accepted_loss_len,
         "keys_verified": key.is_some(),
-        "generations": Vec::from_iter(generations.iter().map(|(generation, is_complete)| {
+        "generations": Vec::from_iter(restore_points.iter().map(|(restore_point, is_complete)| {
             serde_json::json!({
-                "number": generation.number,
-                "wall_time_ms": generation.wall_time_ms,
-                "archive_len": generation.archive_len,
-                "recovery_generation": generation.mark.epoch().get_generation(),
+                "number": restore_point.number,
+                "wall_time_ms": restore_point.wall_time_ms,
+                "archive_len": restore_point.archive_len,
+                "recovery_generation": restore_point.mark.epoch().get_generation(),
                 "complete": is_complete,
             })
         })),
     });
     print_result(options, &document, |_| {
-        let rows = generations.iter().map(|(generation, is_complete)| {
+        let rows = restore_points.iter().map(|(restore_point, is_complete)| {
             [
-                generation.number.to_string(),
-                format_time(generation.wall_time_ms),
-                generation.archive_len.to_string(),
+                restore_point.number.to_string(),
+                format_time(restore_point.wall_time_ms),
+                restore_point.archive_len.to_string(),
                 if *is_complete { "complete" } else { "incomplete" }.to_owned(),
             ]
         });
@@ -135,10 +135,10 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
             count => format!("; without the stores, {count} of its keys could never sign again"),
         };
         format!(
-            "{}\ngeneration {number} is intact: {record_count} records, {binding_count} of them \
+            "{}\nrestore point {number} is intact: {record_count} records, {binding_count} of them \
              bindings{}\n{chain}\n{keys}\n\
              the ledger was in recovery generation {recovery_generation}{sectors}",
-            format_table_with_header(["GENERATION", "TIME", "ARCHIVE BYTES", "OBJECTS"], rows)
+            format_table_with_header(["RESTORE POINT", "TIME", "ARCHIVE BYTES", "OBJECTS"], rows)
                 .trim_end(),
             describe_accepted_loss(accepted_loss_len)
         )

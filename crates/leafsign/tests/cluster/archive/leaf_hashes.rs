@@ -34,8 +34,8 @@ fn retry_in_a_spent_tree_has_the_same_bytes_without_its_leaf_hashes() {
     let bytes = std::fs::read(get_segment_path(&cluster.ledgers[0])).unwrap();
     let records = parse_records_at(&bytes[SEGMENT_HEADER_LEN..], 0).flatten();
     let leaves_kind = leafsign_ledger::state::BlobKind::Leaves as u8;
-    let stored =
-        records.filter(|it| matches!(it.1, Record::Blob { kind, .. } if kind == leaves_kind));
+    let stored = records
+        .filter(|it| matches!(it.1, ArchiveRecord::Blob { kind, .. } if kind == leaves_kind));
     assert_eq!(stored.count(), TREE_LEN / 32, "only the first tree has its hashes in the archive");
 
     cluster.get_signer(0).restart();

@@ -121,7 +121,7 @@ fn backup_replaces_a_damaged_part_of_its_index() {
     fixture.run_shell(&format!("rm {part_path}"));
     let restore = "env -u LEAFSIGN_OPERATOR_CONFIG leafsign cluster restore --in-background";
     let output = fixture.run_shell(&format!("{restore} --backup backup --data-dir whole 2>&1"));
-    assert!(output.contains("copying the whole generation first"), "{output}");
+    assert!(output.contains("copying the whole restore point first"), "{output}");
 
     fixture.run_shell(&format!("{backup} && {verify}"));
     assert!(restore_in_background(&fixture, "backup"));

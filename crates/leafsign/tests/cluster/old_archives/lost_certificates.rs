@@ -20,7 +20,7 @@ fn create_damaged_fixture() -> Fixture {
     assert!(dev.terminate().success());
     for slot in 0..3 {
         change_records(&fixture, slot, |records| {
-            let is_selected = |record: &Record| matches!(record, Record::Blob { kind, .. } if *kind == BlobKind::Certificate as u8);
+            let is_selected = |record: &ArchiveRecord| matches!(record, ArchiveRecord::Blob { kind, .. } if *kind == BlobKind::Certificate as u8);
             let blobs = parse_records_at(records, 0).flatten().filter(|(_, it)| is_selected(it));
             let ranges = Vec::from_iter(blobs.map(|(range, _)| range));
             assert!(!ranges.is_empty());
@@ -103,7 +103,7 @@ fn backup_learns_that_a_lost_range_has_no_binding() {
 
     fixture.restore_backup("damaged");
     let records = read_records(fixture.get_data_directory(0));
-    let is_unknown = |(_, record)| record == Record::Placeholder(LostRequests::Unknown);
+    let is_unknown = |(_, record)| record == ArchiveRecord::Placeholder(LostRequests::Unknown);
     assert!(
         !parse_records_at(&records, 0).map(Result::unwrap).any(is_unknown),
         "the backup keeps its unknown placeholder"

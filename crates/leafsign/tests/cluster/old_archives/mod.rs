@@ -13,7 +13,7 @@ use std::sync::Arc;
 use leafsign_client::{Client, ClientConfig};
 use leafsign_ledger::backup::Backup;
 use leafsign_ledger::state::BlobKind;
-use leafsign_ledger::storage::{OsFileSystem, Record, parse_records_at};
+use leafsign_ledger::storage::{ArchiveRecord, OsFileSystem, parse_records_at};
 use leafsign_testkit::cluster::{expect_success, wait_until};
 use serde_json::Value;
 use sha2::{Digest, Sha256};
@@ -50,7 +50,9 @@ fn read_records(directory: PathBuf) -> Vec<u8> {
 fn list_misplacements(records: &[u8]) -> Vec<Misplacement> {
     let bindings =
         Vec::from_iter(parse_records_at(records, 0).filter_map(|item| match item.ok()? {
-            (range, Record::Binding(binding)) if !binding.request_id.starts_with("load-") => {
+            (range, ArchiveRecord::Binding(binding))
+                if !binding.request_id.starts_with("load-") =>
+            {
                 Some((range, binding))
             }
             _ => None,
@@ -210,7 +212,7 @@ fn copy_backup<T>(fixture: &Fixture, change: impl FnOnce(&mut [u8]) -> T) -> T {
     damaged.append_archive(&records).unwrap();
     damaged
         .commit_checkpoint(
-            &source.read_checkpoint(source.select_generation(None).unwrap()).unwrap(),
+            &source.read_checkpoint(source.select_restore_point(None).unwrap()).unwrap(),
         )
         .unwrap();
     result
@@ -279,7 +281,7 @@ fn verify_backup_reports_an_overwritten_blob_once_the_prefix_is_anchored() {
     fixture.run("cluster verify-backup --backup backup/backup");
     copy_backup(&fixture, |records| {
         let blobs = parse_records_at(records, 0).flatten();
-        let is_selected = |record: &Record| matches!(record, Record::Blob { kind, .. } if *kind == BlobKind::Leaves as u8);
+        let is_selected = |record: &ArchiveRecord| matches!(record, ArchiveRecord::Blob { kind, .. } if *kind == BlobKind::Leaves as u8);
         let ranges =
             Vec::from_iter(blobs.filter(|(_, it)| is_selected(it)).map(|(range, _)| range));
         records.copy_within(ranges[0].clone(), ranges[1].start);

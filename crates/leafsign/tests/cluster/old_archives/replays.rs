@@ -11,7 +11,7 @@ const REQUEST_ID: &str = "load-3";
 fn misplace_logged_binding(fixture: &Fixture, slots: &[usize]) {
     let records = read_records(fixture.get_data_directory(0));
     let bindings = parse_records_at(&records, 0).filter_map(|item| match item.ok()? {
-        (range, Record::Binding(binding)) => Some((range, binding)),
+        (range, ArchiveRecord::Binding(binding)) => Some((range, binding)),
         _ => None,
     });
     let bindings = Vec::from_iter(bindings);

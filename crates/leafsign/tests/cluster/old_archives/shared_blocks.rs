@@ -5,7 +5,7 @@ use super::*;
 /// Returns the ranges of the first six bindings, which are in one block and answer the fixture's first requests.
 fn locate_bindings(records: &[u8]) -> Vec<Range<usize>> {
     let bindings = parse_records_at(records, 0).flatten();
-    let bindings = bindings.filter(|(_, record)| matches!(record, Record::Binding(_)));
+    let bindings = bindings.filter(|(_, record)| matches!(record, ArchiveRecord::Binding(_)));
     let ranges = Vec::from_iter(bindings.map(|(range, _)| range).take(6));
     assert_eq!(ranges[0].start / BLOCK_LEN, ranges[5].end / BLOCK_LEN);
     ranges

@@ -12,7 +12,7 @@ use crate::recovery_stores::Stores;
 
 const MOVE: &str = "leafsign cluster move-stores spec.toml";
 
-/// Its old stores are retired, and the new ones have only their placeholders. Each node has a copy `old`.
+/// Its old stores are retired, and the new ones have only their stub records. Each node has a copy `old`.
 struct StalledMove {
     recorded: RecordedCluster,
     old: Stores,

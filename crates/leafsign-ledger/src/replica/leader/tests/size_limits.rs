@@ -76,7 +76,7 @@ fn create_operator_tokens() -> Harness {
         operation_id: 1,
         change: AdminTokenChange::Create { token_hash, role, expires_in_seconds: None },
         certificate: OperatorId {
-            id: CertificateId { generation: 0, serial_number: "01".into() },
+            id: CertificateId { series: 0, serial_number: "01".into() },
             issue_time_ms: 0,
         },
     });
@@ -102,7 +102,7 @@ fn create_token_before_the_scan(harness: &mut Harness) {
 #[test]
 fn revokes_every_token_of_a_certificate_in_bounded_entries() {
     let mut harness = create_operator_tokens();
-    let revoked = Arc::new(RevokedCertificates { generation: 1, ..Default::default() });
+    let revoked = Arc::new(RevokedCertificates { series: 1, ..Default::default() });
     harness.run_revocation_step(&revoked);
     create_token_before_the_scan(&mut harness);
     (0..3).for_each(|_| _ = harness.run_revocation_step(&revoked));
@@ -113,7 +113,7 @@ fn revokes_every_token_of_a_certificate_in_bounded_entries() {
 #[test]
 fn new_leader_answers_no_request_before_every_token_of_a_certificate_is_revoked() {
     let mut harness = Harness::from_fixture(create_operator_tokens().applied, Policy::default());
-    let revoked = Arc::new(RevokedCertificates { generation: 1, ..Default::default() });
+    let revoked = Arc::new(RevokedCertificates { series: 1, ..Default::default() });
     let freeze = AdminRequest::SetKeyFrozen { name: "firmware".into(), is_frozen: true };
     // A barrier precedes each read.
     let requests = [Request::Barrier, create_admin_request(2, OPERATOR_TOKEN, freeze)];

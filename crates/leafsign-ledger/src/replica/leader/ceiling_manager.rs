@@ -15,7 +15,7 @@ use super::entry::EntryBuilder;
 use super::sector_placement::{SectorPlacement, accept_sectors};
 use crate::migration::unfinished_move::{find_successor_urls, is_between_sets};
 use crate::reservations::{
-    Record, RecordFormat, RecordSet, RecordWrite, RecordedKey, StorePlacement,
+    RecordFormat, RecordSet, RecordWrite, RecordedKey, StorePlacement, StoreRecord,
 };
 use crate::state::{Answer, CeilingId, Decision, Key, KeyIndex, LedgerState, Origin, SectorState};
 use crate::work::AppliedSummary;
@@ -25,7 +25,7 @@ const MIN_RESERVE_DIVISOR: u64 = 65_536;
 const MAX_RESERVE_DIVISOR: u64 = 256;
 
 #[derive(Clone, Debug)]
-pub(super) struct Reserving {
+pub(super) struct CeilingManager {
     reserved_seconds: u64,
     /// The latest write. It goes on for the slower stores after its acceptance.
     write: Option<Write>,
@@ -36,7 +36,7 @@ pub(super) struct Reserving {
     /// The stores' next sequence at this leader's first write.
     first_sequence: Option<u64>,
     /// The keys and the ceilings of the latest write.
-    record: Record,
+    record: StoreRecord,
     sector_placement: SectorPlacement,
     control_recording: ControlRecording,
     /// The keys in `record` whose sectors the next write's acceptance makes final.
@@ -75,9 +75,10 @@ pub fn get_max_reserve(key: &Key) -> u64 {
     key.leaves.capacity / MAX_RESERVE_DIVISOR
 }
 
-impl Reserving {
+impl CeilingManager {
     pub fn new(state: &LedgerState, reserved_seconds: u64) -> Self {
-        let record = Record { keys: state.list_absent_keys().collect(), ..Record::default() };
+        let record =
+            StoreRecord { keys: state.list_absent_keys().collect(), ..StoreRecord::default() };
         Self {
             reserved_seconds,
             write: None,
@@ -277,7 +278,7 @@ impl Reserving {
         if !is_between_sets(placement) {
             effects.ceilings = self.raise_recorded_ceilings(state, summary);
         }
-        let record = Record {
+        let record = StoreRecord {
             origin: header.origin.expect("an epoch is committed"),
             owner: header.epoch,
             lost_epoch: header.stores_lost_epoch,
