@@ -6,7 +6,7 @@ A model that wrote none of that code made the runs and the review below. No pers
 ## Runs with the real releases
 
 Each run created a cluster of three replicas and two signers with a build of the old release, on loopback with directory stores. Four clients signed throughout, with a one-level and a two-level key.
-A temporary script followed [Upgrading](../docs/operating/deployment.md#upgrading). It compared the leaves and certificates in the signatures' bytes, and retried every confirmed request. It did not verify the signatures.
+A temporary script followed [Upgrading](../docs/operating/upgrading.md). It compared the leaves and certificates in the signatures' bytes, and retried every confirmed request. It did not verify the signatures.
 
 | faults | releases | result |
 |---|---|---|

@@ -1,5 +1,6 @@
 # Alert rules for any number of clusters. The labels `job` and `cluster` identify a cluster, so every
-# aggregation keeps them. A job's name starts with "leafsign". See docs/operating/monitoring.md.
+# aggregation keeps them. A job's name starts with "leafsign".
+# docs/operating/alerts.md has the action for each alert.
 groups:
   - name: leafsign
     rules:

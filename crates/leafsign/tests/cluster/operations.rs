@@ -1,5 +1,6 @@
 //! Changes to a running cluster: certificates, signers, metrics and logs.
 
+use std::collections::BTreeSet;
 use std::process::Command;
 
 use leafsign_testkit::cluster::{Node, expect_failure, expect_success, wait_until};
@@ -9,6 +10,8 @@ use crate::signing_fixture::create_builder;
 
 const INIT: &str = "leafsign cluster init spec.toml --output-directory .";
 const EXPIRY: &str = "leafsign_certificate_expiry_timestamp_seconds";
+const ALERT_RULES: &str = include_str!("../../../../deploy/prometheus/alerts.yml");
+const ALERTS_PAGE: &str = include_str!("../../../../docs/operating/alerts.md");
 
 #[test]
 fn renews_certificates_without_a_restart() {
@@ -105,6 +108,16 @@ fn replica_refuses_the_data_of_another_bootstrap() {
 }
 
 #[test]
+fn documents_every_alert() {
+    let list_names = |text: &'static str, prefix: &str| {
+        BTreeSet::from_iter(text.lines().filter_map(|line| line.trim().strip_prefix(prefix)))
+    };
+    let alert_names = list_names(ALERT_RULES, "- alert: ");
+    assert!(alert_names.contains("LeafsignLedgerSealed"), "{alert_names:?}");
+    assert_eq!(list_names(ALERTS_PAGE, "### "), alert_names);
+}
+
+#[test]
 fn exports_the_metrics_that_alerts_and_dashboard_use() {
     let recorded = RecordedCluster::start();
     let cluster = &recorded.fixture.cluster;
@@ -115,9 +128,10 @@ fn exports_the_metrics_that_alerts_and_dashboard_use() {
     });
     let exported = fetch_metrics(cluster.get_ledger(0)) + &fetch_metrics(cluster.get_signer(0));
     let queries = [
-        include_str!("../../../../deploy/prometheus/alerts.yml"),
+        ALERT_RULES,
         include_str!("../../../../deploy/grafana/dashboard.json"),
         include_str!("../../../../docs/operating/monitoring.md"),
+        ALERTS_PAGE,
     ];
     let is_separator = |character: char| !character.is_ascii_alphanumeric() && character != '_';
     let words = queries.iter().flat_map(|text| text.split(is_separator));

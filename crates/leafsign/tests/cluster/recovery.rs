@@ -23,10 +23,10 @@ fn covers_every_runbook() {
         LOST_DATA,
         LOST_MACHINE,
         FULL_RESTART,
-        DISK_ROLLBACK,
-        BACKUP_RESTORE,
         EMPTY_STORE,
         STORE_MOVE,
+        DISK_ROLLBACK,
+        BACKUP_RESTORE,
         LOST_STORES,
         SUSPECT_KEY,
     ];

@@ -8,7 +8,7 @@ use super::*;
 use crate::upgrade::fixture::Fixture as ReleaseFixture;
 use crate::upgrade::test_releases;
 
-const STORAGE_PAGE: &str = include_str!("../../../../../docs/internals/storage.md");
+const MANUAL: &str = include_str!("../../../../../docs/operating/damaged-archive.md");
 
 pub fn start_cluster() -> RecordedCluster {
     RecordedCluster::start_with(create_builder().ledger_toml("timing.checkpoint_interval_ms = 200"))
@@ -133,8 +133,7 @@ fn signs_after_the_loss_of_a_record_and_its_index() {
     fixture.cluster.wait_for_replicas();
 
     recorded.assert_failure(&accept(byte_count + 1), &format!("{byte_count} bytes are lost"));
-    let (_, command) =
-        STORAGE_PAGE.split_once("```sh\nleafsign cluster accept-lost-records").unwrap();
+    let (_, command) = MANUAL.split_once("```sh\nleafsign cluster accept-lost-records").unwrap();
     let arguments = command.split_once("```").unwrap().0;
     recorded.run_shell(&format!(
         "BYTE_COUNT={byte_count}\nleafsign cluster accept-lost-records{arguments}"

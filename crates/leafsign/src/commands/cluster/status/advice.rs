@@ -47,7 +47,7 @@ fn describe_unindexed_records(statuses: &[&ReplicaStatus]) -> Option<String> {
         format!(
             "a record and its index are damaged in the archive of {}, and no peer has supplied the record. \
              That stops new bindings and catch-ups. Start or reconnect any missing replica, or copy the segment \
-             from a backup (docs/internals/storage.md). If neither helps, stop each named replica, move its \
+             from a backup (docs/operating/damaged-archive.md). If neither helps, stop each named replica, move its \
              data directory aside, and start it. If no other replica holds a history, first put a backup in place with \
              `leafsign cluster restore`. If the ledger is then sealed, run `leafsign recover --operator-config \
              operator.toml --restored`; retries of the requests that it loses get new leaves.",
@@ -168,7 +168,7 @@ fn describe_revocation(replicas: &[ReplicaRow]) -> Option<&'static str> {
         ),
         error if error.contains("peer certificate: Revoked") => Some(
             "replicas present revoked certificates; copy each node's directory from the latest `leafsign cluster init` \
-             to its machine. See \"Restoring the authority\" in docs/operating/deployment.md.",
+             to its machine. See \"Restoring the authority\" in docs/operating/tls-certificates.md.",
         ),
         _ => None,
     })

@@ -80,7 +80,7 @@ fn describe_acceptance(statuses: &[&ReplicaStatus]) -> Option<String> {
     let cause = list_verifications(statuses).find_map(|(_, it)| it.acceptable_failure.as_ref())?;
     Some(format!(
         "the verification of the archive has failed: {cause}. Start any missing replica, or copy \
-         intact segments from a backup (docs/internals/storage.md). If none exists, run `leafsign cluster \
+         intact segments from a backup (docs/operating/damaged-archive.md). If none exists, run `leafsign cluster \
          accept-archive --operator-config operator.toml`; the retry of a request whose record is \
          missing then gets a new leaf."
     ))
