@@ -107,6 +107,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Any number of logins in a bounded state](login-tickets.md).
 - [Rotating the key-encryption key](key-encryption-rotation.md).
 - [The audit stream](audit-stream.md): a cursor that survives restores.
+- [The manual, by reader](manual-by-reader.md), and the check of its links.
+- [Runbooks, and the order of the safety rules](manual-runbooks.md).
 
 ## Checks and reviews
 

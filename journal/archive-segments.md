@@ -88,7 +88,7 @@ Storage alone, with 10^8 bindings of 1,000 keys and 8-byte request IDs, over thr
 ## Growth
 
 Figures are single runs, unless stated, on a 32-vCPU AMD EPYC (Zen 5) VM with ext4. *Cold* means evicted from the VM's page cache.
-[`archive-run`](../docs/internals/testing.md#measuring-one-part), with 10^8 bindings of one key and 36-byte request IDs:
+[`archive-run`](../docs/internals/load-testing.md#measuring-one-part), with 10^8 bindings of one key and 36-byte request IDs:
 
 | measurement | result |
 |---|---|

@@ -8,7 +8,7 @@ A retired store that was rolled back did the same, and so did a late write that 
 
 **Cause.** A replica trusted the head that it read at its start. It cannot tell a restart from a rollback of its disk and its store, so it forgot acknowledgements that a commit relied on.
 
-**Fix.** H9 to H11 of [Safety](../docs/internals/safety.md#reservation-stores). Raft itself logs each incarnation, so the applied state is unchanged.
+**Fix.** H9 to H11 of [Safety](../docs/internals/safety/rollbacks.md#reservation-stores). Raft itself logs each incarnation, so the applied state is unchanged.
 A log knows the incarnations since its first checkpoint, and counts a vote from before that as unconfirmed. Until cluster version 4, a replica that is ready is confirmed, so the upgrade costs no pause.
 A process that finds its own last head again, as after stale reads, keeps its incarnation. S7 took one rolled-back head beside a lagging one for the loss of most stores; it now excuses one store if the other lagging heads are confirmed.
 

@@ -8,7 +8,7 @@ In a second case, a longer fork that nobody had acknowledged refused its vote to
 
 **Cause.** A follower marked whatever its leader sent, so one ballot could have marks on two forks. A voter compared the ends of the logs, even across forks.
 
-**Fix.** H12 of [Safety](../docs/internals/safety.md#reservation-stores). The leader's head follows one fork, and only one fork reaches a majority without the leader, so a follower waits for either.
+**Fix.** H12 of [Safety](../docs/internals/safety/rollbacks.md#reservation-stores). The leader's head follows one fork, and only one fork reaches a majority without the leader, so a follower waits for either.
 The leader's acknowledgement shows the first, and each append repeats it for a follower that lags or has missed it. Followers tell each other of their fsyncs for the second.
 The rule only delays acknowledgements, so it needs no new format or version. Followers of a leader of release 0.3.0 mark at once.
 

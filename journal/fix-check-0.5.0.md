@@ -34,7 +34,7 @@ These were only read, and no bug was found: the proofs of records in a lost bloc
 
 All three are from reading.
 
-- A history that lacks an imported key can import its seed under another public key, with another level count or top height. Its sectors then cover other top leaves. The [limit](../docs/internals/safety.md#a-key-also-signs-outside-the-cluster) now says so.
+- A history that lacks an imported key can import its seed under another public key, with another level count or top height. Its sectors then cover other top leaves. The [limit](../docs/internals/safety/limits.md#a-key-also-signs-outside-the-cluster) now says so.
 - A replica of 0.4.0 echoes only a counter, which a snapshot repeats. If its snapshot is slightly later than a new replica's, a queued report could count as a witness. That is possible only during the rolling restart.
 - The tail index that a restart saves from a run beyond the archive's end is not compared with the records.
 

@@ -109,7 +109,7 @@ These ran after joint store changes, partial copies, leaf hashes outside the arc
 | 620001290 | **Product.** A later generation's records listed other replicas than the disks did. Too few of those had answered yet, which ended the cold start's phase and dropped the records. Two replicas alternated between both sets every 170 ms, and none reported a seal. | The records outlast that phase, until the next read or a commit. | `reports_a_seal_if_the_records_of_a_later_generation_list_removed_replicas` |
 | 610000834 | **Operator.** Only enrolled stores held the joint membership, so it chose neither set. The refusal named the right store. | It configures the previous set. | The seed only |
 | 620000454 | **Operator.** Two of four replicas were left, and it waited for three before it put a backup in place. The seal advised that backup. | It needs a majority of the present replicas. | The seed only |
-| 620000478, 620001398, 640000119, 650000598 | **Operator.** It removed replicas down to two in a run with altered memory, which is meant to keep three. Two replicas that disagree both stop, as [the limits](../docs/internals/safety.md#limits) state. | It no longer counts a leaving replica. **That is incomplete:** the last seed failed after this change, probably by a stale status. | None |
+| 620000478, 620001398, 640000119, 650000598 | **Operator.** It removed replicas down to two in a run with altered memory, which is meant to keep three. Two replicas that disagree both stop, as [the limits](../docs/internals/safety/limits.md) state. | It no longer counts a leaving replica. **That is incomplete:** the last seed failed after this change, probably by a stale status. | None |
 
 The first four pass on fcdef7e4 with the changes applied, and their logs are identical up to the changed step. Each of the two tests fails without its fix. No check was changed.
 On later commits their schedules differ, so a pass there shows nothing.

@@ -51,7 +51,7 @@ Every change since 0.4.0 was read. **No exemption accepts a leaf that two genera
 | The refused login by a rule without an owner | No test reached that refusal any more. Added `refuses_a_login_that_only_a_rule_without_an_owner_matches`. |
 | `old_stores::resumed_snapshot_*` | Six ignored whether the snapshot signed, so they could pass with no leaves to compare. All do sign, and now assert it. |
 | `divergence`: the suspect keys | Two assertions had gone from equality to a prefix. They are exact again. |
-| `divergence`: 0.4.0's seals and refusals that became `shows_limit_*` | A real loss of detection. After an unnoticed rollback of all stores, a restore can now hide a lost history that 0.4.0 would have reported. The faults are kept, except the variants with 70 restarts and a refill. [The manual states it](../docs/internals/safety.md#two-stores-or-the-only-one-go-back-unnoticed). |
+| `divergence`: 0.4.0's seals and refusals that became `shows_limit_*` | A real loss of detection. After an unnoticed rollback of all stores, a restore can now hide a lost history that 0.4.0 would have reported. The faults are kept, except the variants with 70 restarts and a refill. [The manual states it](../docs/internals/safety/limits.md#two-stores-or-the-only-one-go-back-unnoticed). |
 | A lost key that only a receipt or an old store lists | A real loss too: a generation no longer names it. No leaf repeats, and `key_that_one_generation_lacked_signs_in_the_next` shows its rescue. |
 | The real-process tests of key losses, moves and rollbacks | They keep their faults, and pass every signature through the leaf checker. Two emptied stores cost leaves by design. |
 | A replaced store; voided bindings of 0.2.0 | They assert the refusal and the voided leaves. The first has a control that reuses a leaf. |

@@ -41,7 +41,7 @@ The exception, 93 ms, was the second in which a backup of 368 MB ended. While a 
 
 Separate virtual machines (AMD EPYC with AVX-512): 60 signers of 2 cores, replicas of 8 cores, and 3 to 12 load machines of 8 cores, set up with
 `cluster init`. Round trips are 65 ms (central to west), 80 ms (central to europe) and 140 ms, so the floor of a request is 65, 65 and 80 ms.
-The load has 1,000 keys, 300 teams, a changing hot key and 2% retries, with [these commands](../docs/internals/testing.md#several-load-machines).
+The load has 1,000 keys, 300 teams, a changing hot key and 2% retries, with [these commands](../docs/internals/load-testing.md#several-load-machines).
 Each row is one run. The histories of its load machines were checked together, with no violation. Those machines' clocks drifted up to 174 ms apart, and the checker was told so.
 
 The machines' traffic goes through tunnels that use their own cores, with packets of 60,000 bytes. Their speed differs by up to 2x, and some lost 10% to 40% of their time to other tenants.

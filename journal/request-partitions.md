@@ -55,7 +55,57 @@ So the run with the scaled budget hit its timeout during the deletion, after its
 
 The first `retry-run` gave a quiet p99 of 23 and 126 ms without and with retries on release 0.4.0, and of 24 and 83 ms on this one (one run each, busy machine, dev build against a release build).
 It retried mostly the latest chunk, which a replica assumes to be in the page cache, so it hardly reached the read pool. Six runs of the corrected program then hit a timeout of 70 s, which looked like a stall of the read pool.
-It was the set-up, which waited for two checkpoints of each replica in turn, so for a minute. [The manual](../docs/internals/request-index.md#figures) has the figures.
+It was the set-up, which waited for two checkpoints of each replica in turn, so for a minute. [The manual](../docs/reference/performance.md) has the figures.
+
+## The figures that the manual had
+
+These stood on the index's page until the final measurements of 0.5.0.
+
+Three replicas and the load shared one 32-vCPU AMD EPYC VM and its one virtual disk. The history is synthetic: 3.8 TB, as after 4.5 x 10^10 bindings of 64 keys.
+The indexes held only a part of those requests, and were evicted from the page cache ten times a second. Stand-ins for signers sent the CLI's requests, with 100 per login; the keys had a Zipf distribution.
+Each figure is one run of 6 s, with a release build. The new ledger has two runs over 64 keys, and four on one key.
+
+| load | new ledger | after ten years | command |
+|---|---|---|---|
+| 12,000/s over 64 keys, p99; most keys without a filter | 9.4 and 10.1 ms | 9.8 ms | 1 |
+| The same; all filters fit in `max_filter_len` | | 11.5 ms | 2 |
+| Saturated over 64 keys; most keys without a filter | 451,000 and 458,000/s | 57,000/s | 1 |
+| The same; all filters fit, and are built on demand | | 125,000/s | 2 |
+| Saturated on one key with 7 x 10^8 bindings | 452,000 to 494,000/s | 245,000/s, and 310,000/s when repeated | 2 |
+| The largest RSS of a replica, sampled every 2 s | | 1.7 GB | 2 |
+
+```sh
+aged-run --binary leafsign --years 10 --duration 6 --max-indexed-count 300000000 --max-filter-len 36000000 --copy-indexes  # 1
+aged-run --binary leafsign --years 10 --duration 6 --max-indexed-count 750000000 --full-key-count 1  # 2
+```
+
+Command 1 scales `max_filter_len` down like the indexes, so it represents 64 keys of that age. In command 2 only one key has all its requests. Memory with 64 such keys is not measured.
+Each command needs about 15 GB in `TMPDIR`. It prints its last row after 4 minutes, and then takes about 5 more to delete its sparse files.
+
+One round of 24 s of `soak-run --binary leafsign --years 10 --round-seconds 24`, on that VM while its host was short of CPU, had six real signers at 12,000/s and 2 x 10^8 indexed requests:
+
+| figure | value |
+|---|---|
+| Failed requests; p50; p99 | 0; 19 ms; 62 ms |
+| The slowest of three audit lookups of one old binding (by digest, request ID and leaf), with the archive evicted from the page cache | 7.6 ms |
+| The largest RSS of a replica; of a signer | 510 MB; 104 MB |
+| A replica's growth per signature, with the files of leaf hashes that it deletes later | 148 bytes |
+
+The synthetic runs' tables are empty, so an audit lookup in a real history of that age takes longer.
+
+A quiet team signs 200 requests a second on its own signer, while another team loads a second one. Three replicas, both signers and the load shared 8 of those vCPUs, beside another benchmark on the same disk. Each figure is one run of 6 s.
+
+| the other team's load | the quiet team's p99 |
+|---|---|
+| None | 10.6 ms |
+| 32,000 retries a second, with the archive evicted from the page cache | 27.6 ms |
+| 32,000 new requests a second | 47.2 ms |
+| None, beside 30,000 unused keys (a second run, on tmpfs) | 6.6 ms, against 7.0 ms without them |
+
+```sh
+retry-run --binary leafsign --duration 6
+retry-run --binary leafsign --duration 6 --signature-count 2000 --key-count 30000
+```
 
 ## What is left
 

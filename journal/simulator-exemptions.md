@@ -89,7 +89,7 @@ The ledger cannot tell this from a commit that a follower has lost together with
 Two more failures were the simulator's own. Its operator refused to refill the records of version 2 until a restored replica was ready, which needs that refill; it now waits only until the replica has applied a new entry.
 And a snapshot ran the queued tasks of a replica with altered memory, so that the counters' assertion ended the run instead of the process; such a replica now has no memory image while an entry waits to be applied.
 After a forced move had left two sets of stores with a current record, the operator could configure the earlier one, whose restore is refused. It now takes the later generation.
-It also refused the `--stores-lost` that [an unfilled forced move](../docs/internals/safety.md#limits) needs. And a signer counted as a survivor by a session that it had only requested after a clock gap, which S7 forbids.
+It also refused the `--stores-lost` that [an unfilled forced move](../docs/internals/safety/limits.md) needs. And a signer counted as a survivor by a session that it had only requested after a clock gap, which S7 forbids.
 Only a replay of its seed has checked each of these three corrections.
 In seed 94009616, a restore told the operator to restart every replica on this release, and it left out one that had resumed on 0.3.0 from a memory snapshot. `forced_moves.rs` has that case.
 

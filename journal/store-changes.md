@@ -4,7 +4,7 @@
 A restore in that interval needed placeholders, set numbers and an inheritance of ceilings, and the simulator still found a state there from which no restore worked.
 If the destination failed just then, only a generation helped. A store's ID was only a hash of its URL, so an emptied store returned as the same member.
 
-[Safety](../docs/internals/safety.md#changing-the-stores) has the rules that replace both: S9 and S11 to S13.
+[Safety](../docs/internals/safety/membership.md#changing-the-stores) has the rules that replace both: S9 and S11 to S13.
 
 ## Decisions
 
