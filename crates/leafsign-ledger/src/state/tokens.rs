@@ -11,8 +11,8 @@ use leafsign_protocol::{Attributes, Refusal, TeamId, TokenHash, format_token_id}
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use self::login_cache::LoginCache;
 pub use self::login_cache::LoginTicket;
+use self::login_cache::{LoginCache, create_tombstone_hash};
 use super::LedgerState;
 use super::check::{CheckFailure, ensure};
 use super::decision::access::{TokenCreation, TokenProfile};
@@ -23,7 +23,7 @@ use super::teams::ADMIN_TEAM_ID;
 #[derive(Clone, Debug, Default)]
 pub struct Tokens {
     tokens: RedBlackTreeMapSync<TokenHash, Token>,
-    /// Every token, by its credential ID.
+    /// Every token by its credential ID, except the tombstones, which apply only to their teams.
     ids: RedBlackTreeSetSync<(u64, TokenHash)>,
     /// The IDs of several tokens, which only a leader of release 0.3.0 or earlier admits. For them,
     /// `hashes_by_id` and `logins` depend on the order of the insertions.
@@ -170,10 +170,11 @@ impl Tokens {
         self.ids.range(range).map(|(_, token_hash)| *token_hash)
     }
 
-    /// Returns whether any token has the ID of `token_hash`. A caller can choose its secret, and so
-    /// find two with one ID.
-    pub fn is_id_taken(&self, token_hash: &TokenHash) -> bool {
-        self.list_with_id(token_hash.to_credential_id()).next().is_some()
+    /// Returns whether any token, or a tombstone of `team_id`, has `credential_id`. A caller can choose
+    /// its secret, and so find two with one ID.
+    pub fn is_id_taken(&self, team_id: TeamId, credential_id: u64) -> bool {
+        self.list_with_id(credential_id).next().is_some()
+            || self.has_tombstone(team_id, credential_id)
     }
 
     pub fn list_shared_ids(&self) -> impl Iterator<Item = u64> {
@@ -259,7 +260,9 @@ impl Tokens {
             .cache_sequence
             .into_iter()
             .for_each(|it| self.cached_hashes.insert_mut(it, token_hash));
-        self.ids.insert_mut((token.credential_id, token_hash));
+        if token_hash != create_tombstone_hash(token.team_id, token.credential_id) {
+            self.ids.insert_mut((token.credential_id, token_hash));
+        }
         self.update_shared_ids(token.credential_id);
         self.update_counts(&token, |count| count + 1);
         self.tokens.insert_mut(token_hash, token);

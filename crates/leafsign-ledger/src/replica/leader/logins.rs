@@ -126,7 +126,7 @@ pub fn decide_login(
         {
             return Ok(());
         }
-        _ if state.tokens.is_id_taken(&token_hash) => {
+        _ if state.tokens.is_id_taken(team_id, token_hash.to_credential_id()) => {
             return Err(Refusal::AlreadyExists(format!("token {}", token_hash.to_token_id())));
         }
         _ => {}

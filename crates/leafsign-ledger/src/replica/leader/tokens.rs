@@ -202,7 +202,7 @@ fn check_new_token(
     team_id: TeamId,
     token_hash: &TokenHash,
 ) -> Result<(), Refusal> {
-    if state.tokens.is_id_taken(token_hash) {
+    if state.tokens.is_id_taken(team_id, token_hash.to_credential_id()) {
         return Err(Refusal::AlreadyExists(format!("token {}", token_hash.to_token_id())));
     }
     let is_admin = matches!(caller_role, TokenRole::Admin | TokenRole::Manager);
@@ -217,7 +217,7 @@ fn check_new_token(
     Ok(())
 }
 
-/// Like [`revoke_token`], and also revokes a login that the cache may have evicted.
+/// Like [`revoke_token`], and also revokes a login of `team` that the cache may have evicted.
 pub fn revoke_team_token(
     state: &LedgerState,
     caller: &Token,
@@ -228,7 +228,7 @@ pub fn revoke_team_token(
         (CredentialId::parse(id)?, state.teams.find_team(team)?);
     let (tokens, now_ms) = (&state.tokens, state.get_expiry_time_ms());
     let may_be_evicted = tokens.login_cache.may_lack_tokens(now_ms)
-        && tokens.list_with_id(credential_id).next().is_none()
+        && !tokens.is_id_taken(team_id, credential_id)
         && state.list_team_rules(team_id).any(|rule| rule.role.is_none());
     let is_cached =
         tokens.find_by_id(team_id, id).is_some_and(|(_, it)| it.cache_sequence.is_some());

@@ -3,6 +3,9 @@
 //! A login beyond the table of ordinary tokens is *cached*: later ones evict it. Its holder has a
 //! *ticket*, with which a signer caches it again. So the state keeps only what ends a ticket early:
 //! revocations, deleted rules, and a salt that a restore or a correction of the clock replaces.
+//!
+//! The state does not know an evicted login's team. So its revocation adds a *tombstone*: a revoked token
+//! with only an ID, which ends the tickets of that ID in the revoking team, and has no effect on other teams.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -85,7 +88,19 @@ impl Token {
     }
 }
 
+/// Returns the key of a tombstone. No token's text has this hash.
+pub(super) fn create_tombstone_hash(team_id: TeamId, credential_id: u64) -> TokenHash {
+    let mut token_hash = TokenHash::default();
+    token_hash.0[..8].copy_from_slice(&credential_id.to_be_bytes());
+    token_hash.0[8..12].copy_from_slice(&team_id.0.to_be_bytes());
+    token_hash
+}
+
 impl Tokens {
+    pub(super) fn has_tombstone(&self, team_id: TeamId, credential_id: u64) -> bool {
+        self.tokens.contains_key(&create_tombstone_hash(team_id, credential_id))
+    }
+
     /// Counts the cached logins, with the evicted ones that are not removed yet.
     pub fn count_cached_logins(&self) -> usize {
         self.cached_hashes.size()
@@ -143,20 +158,15 @@ impl LedgerState {
         Ok(())
     }
 
-    /// Adds a revoked token with `credential_id`, so that no ticket with that ID enters the cache.
+    /// Adds a tombstone, so that no ticket of `team_id` with `credential_id` enters the cache.
     pub(in crate::state) fn revoke_evicted_login(
         &mut self,
         team_id: TeamId,
         credential_id: u64,
     ) -> Result<(), CheckFailure> {
         ensure(self.teams.contains(team_id), CheckFailure::UnknownSubject)?;
-        ensure(
-            self.tokens.list_with_id(credential_id).next().is_none(),
-            CheckFailure::DuplicateSubject,
-        )?;
-        // No text has this hash.
-        let mut token_hash = TokenHash::default();
-        token_hash.0[..8].copy_from_slice(&credential_id.to_be_bytes());
+        ensure(!self.tokens.is_id_taken(team_id, credential_id), CheckFailure::DuplicateSubject)?;
+        let token_hash = create_tombstone_hash(team_id, credential_id);
         let (now_ms, expiry_ms) =
             (self.header.clock.wall_time_ms, self.tokens.login_cache.max_expiry_ms);
         let token = Token::new(&token_hash, team_id, now_ms, Some(expiry_ms));
@@ -167,14 +177,16 @@ impl LedgerState {
         Ok(())
     }
 
-    /// Returns whether a rule for jobs of the team has issued `login`, and no token has the ID but an
-    /// evicted copy of this one.
+    /// Returns whether a rule for jobs of the team has issued `login`, the team has no tombstone for
+    /// its ID, and no token has that ID but an evicted copy of this one.
     fn can_cache_login(&self, token_hash: &TokenHash, team_id: TeamId, login: &TokenLogin) -> bool {
         let rule = self.login_rules.get(&login.rule_name).filter(|rule| rule.role.is_none());
         let is_evicted_copy = |other: TokenHash| {
             other == *token_hash && self.tokens.login_cache.is_evicted(&self.tokens.tokens[&other])
         };
+        let credential_id = token_hash.to_credential_id();
         rule.is_some_and(|rule| self.teams.find_team(&rule.team) == Ok(team_id))
-            && self.tokens.list_with_id(token_hash.to_credential_id()).all(is_evicted_copy)
+            && !self.tokens.has_tombstone(team_id, credential_id)
+            && self.tokens.list_with_id(credential_id).all(is_evicted_copy)
     }
 }

@@ -263,9 +263,8 @@ fn resumes_no_revoked_login_after_the_correction_of_a_wrong_clock() {
     assert_eq!(harness.run_admin(token_hash, resumption), Ok(()));
 }
 
-#[test]
-#[should_panic(expected = "known issue: a revocation in another team ends an evicted login")]
-fn known_issue_revocation_in_another_team_ends_an_evicted_login() {
+/// Returns a ledger with the teams `camera` and `radio`, an evicted login of `camera`, and its resumption.
+fn create_evicted_login() -> (Harness, TokenHash, AdminRequest) {
     let mut harness = Harness::with_small_table();
     harness.raise_version(5);
     let team = TeamSpec { name: "radio".into(), ..TeamSpec::default() };
@@ -284,12 +283,38 @@ fn known_issue_revocation_in_another_team_ends_an_evicted_login() {
     (4..30).for_each(|number| _ = harness.log_in_job(number).unwrap());
     (1..3).for_each(|count| harness.remove_evicted_logins(count, 0));
     assert!(harness.applied.state.tokens.get(&token_hash).is_none());
+    (harness, token_hash, resumption)
+}
 
-    let request = AdminRequest::RevokeToken { team: "radio".into(), id: token_hash.to_token_id() };
+fn revoke_in_team(harness: &mut Harness, team: &str, token_hash: TokenHash) {
+    let request = AdminRequest::RevokeToken { team: team.into(), id: token_hash.to_token_id() };
     harness.run_admin(ADMIN_TOKEN, request).unwrap();
-    assert_eq!(
-        harness.run_admin(token_hash, resumption),
-        Ok(()),
-        "known issue: a revocation in another team ends an evicted login"
-    );
+}
+
+#[test]
+fn revocation_in_another_team_does_not_end_an_evicted_login() {
+    let (mut harness, token_hash, resumption) = create_evicted_login();
+    revoke_in_team(&mut harness, "radio", token_hash);
+    assert_eq!(harness.run_admin(token_hash, resumption), Ok(()));
+    crate::replica::leader::tokens::revoke_tokens_with_shared_ids(&mut harness.leader.entry);
+    harness.commit();
+    assert!(harness.sign(token_hash, 1).is_ok());
+
+    let encoded = leafsign_protocol::encode(&harness.applied.state.tokens);
+    let decoded: crate::state::Tokens = leafsign_protocol::decode(&encoded).unwrap();
+    assert_eq!(Vec::from_iter(decoded.list_with_id(token_hash.to_credential_id())), [token_hash]);
+
+    revoke_in_team(&mut harness, "camera", token_hash);
+    assert_eq!(harness.sign(token_hash, 2), Err(Refusal::Unauthenticated));
+}
+
+#[test]
+fn revocation_in_its_team_ends_an_evicted_login_beside_the_tombstone_of_another_team() {
+    for teams in [["radio", "camera"], ["camera", "radio"]] {
+        let (mut harness, token_hash, resumption) = create_evicted_login();
+        teams.into_iter().for_each(|team| revoke_in_team(&mut harness, team, token_hash));
+        assert_eq!(harness.run_admin(token_hash, resumption), Err(Refusal::Unauthenticated));
+        let result = harness.log_in(token_hash, u64::MAX);
+        assert!(matches!(result, Err(Refusal::AlreadyExists(_))), "{teams:?}: {result:?}");
+    }
 }
