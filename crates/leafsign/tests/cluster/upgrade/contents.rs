@@ -88,10 +88,6 @@ fn old_output_directory_revokes_a_later_operator_and_its_admin_token() {
     };
     assert!(is_accepted("key list") && is_accepted("cluster status"));
 
-    // The ledgers had other ports when the fixture was written.
-    fixture.run_shell(
-        r#"sed -i "s/^ledgers.*/$(grep ^ledgers cluster/operator.toml)/" old/operator.toml old/authority/issued.toml"#,
-    );
     fixture.run(
         "cluster replace cluster/spec.toml --node operator --operator-config old/operator.toml",
     );

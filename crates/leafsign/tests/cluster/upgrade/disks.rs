@@ -61,15 +61,11 @@ fn start_without_the_migration_changes_nothing(release: &str) {
     assert!(error.contains("nothing was changed. --nothing-lost migrates it"), "{error}");
     assert_eq!(fixture.run_shell(HASH_FILES), hashes);
 
-    // The configuration gets free ports and, for release 0.1.0, a store.
-    let port = fixture.get_base_port();
-    fixture.run_shell(&format!(
-        "sed -i -E 's/^listen = .*/listen = \"127.0.0.1:{port}\"/; /^metrics_listen/d; /^reservation_stores/d
-            s#^ledgers = .*#ledgers = [\"127.0.0.1:{port}\", \"127.0.0.1:{}\", \"127.0.0.1:{}\"]#
-            s#^slot.*#&\\nreservation_stores = [\"file:///proc/self/cwd/stores/0\"]#' cluster/ledger-0/config.toml",
-        port + 1,
-        port + 2,
-    ));
+    // The configuration of release 0.1.0 has no store.
+    fixture.run_shell(
+        r#"sed -i '/^reservation_stores/d
+            s#^slot.*#&\nreservation_stores = ["file:///proc/self/cwd/stores/0"]#' cluster/ledger-0/config.toml"#,
+    );
     let hashes = fixture.run_shell(HASH_FILES);
     let error = fixture.run_failing("ledger --config cluster/ledger-0/config.toml");
     assert!(error.contains("needs a full stop") && error.contains("leafsign migrate"), "{error}");

@@ -45,16 +45,19 @@ pub struct AnsweredRequest {
 }
 
 impl Fixture {
-    /// `release` is a version such as `0.3.0`, and `name` a directory of its archive.
+    /// `release` is a version such as `0.3.0`, and `name` a directory of its archive. Its configuration files
+    /// name only reserved ports.
     pub fn extract(release: &str, name: &str) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path();
         let archive = format!("{}/tests/golden/{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
         expect_success(Command::new("tar").args(["-xf", &archive]).current_dir(path));
+        let port_block = PortBlock::reserve(9);
+        replace_ports(path, port_block.ports.start);
         expect_success(
             Command::new("cp").args(["-Rp", &format!("{name}/."), "."]).current_dir(path),
         );
-        Self { manifest: read_manifest(path), directory, port_block: PortBlock::reserve(9) }
+        Self { manifest: read_manifest(path), directory, port_block }
     }
 
     pub fn get_path(&self) -> &Path {
@@ -73,13 +76,8 @@ impl Fixture {
         read_manifest(&self.get_path().join(name))
     }
 
-    /// Returns the first of nine reserved ports.
-    pub fn get_base_port(&self) -> u16 {
-        self.port_block.ports.start
-    }
-
     pub fn format_dev_args(&self, options: &str) -> String {
-        let port = self.get_base_port();
+        let port = self.port_block.ports.start;
         format!("dev --data-dir cluster --base-port {port} {options}").trim_end().into()
     }
 
@@ -119,9 +117,7 @@ impl Fixture {
     /// Replaces the replicas' data with the backup in `directory`.
     pub fn restore_backup(&self, directory: &str) {
         (0..3).for_each(|slot| std::fs::remove_dir_all(self.get_data_directory(slot)).unwrap());
-        let args = format!("cluster restore --backup {directory} --data-dir cluster/data/ledger-0");
-        // Until `dev` rewrites it, the operator file names ports that another test of this fixture may use.
-        expect_success(self.create_command(&args).env_remove("LEAFSIGN_OPERATOR_CONFIG"));
+        self.run(&format!("cluster restore --backup {directory} --data-dir cluster/data/ledger-0"));
     }
 
     pub fn create_client(&self, team: &str) -> Client {
@@ -238,6 +234,26 @@ impl Fixture {
     }
 }
 
+/// Moves each address in the configuration files below `directory` to the ports after `base_port`, since
+/// another test may listen on a recorded one. Every recorded base port is a multiple of 10.
+fn replace_ports(directory: &Path, base_port: u16) {
+    assert!(base_port.is_multiple_of(10), "base_port {base_port} is no multiple of 10");
+    let script = format!(r"s/(127\.0\.0\.1:)[0-9]+([0-9])/\1{}\2/g", base_port / 10);
+    let args = ["-name", "*.toml", "-exec", "sed", "-i", "-E", &script, "{}", "+"];
+    expect_success(Command::new("find").arg(directory).args(args));
+}
+
 fn read_manifest(directory: &Path) -> Manifest {
     serde_json::from_slice(&std::fs::read(directory.join("manifest.json")).unwrap()).unwrap()
+}
+
+super::test_releases!(names_only_reserved_ports);
+fn names_only_reserved_ports(release: &str) {
+    let fixture = Fixture::extract(release, "killed");
+    let addresses = fixture.run_shell("grep -rhoE '(127.0.0.1|localhost):[0-9]+' --include '*.toml'");
+    assert!(!addresses.is_empty());
+    for address in addresses.lines() {
+        let port: u16 = address.split_once(':').unwrap().1.parse().unwrap();
+        assert!(fixture.port_block.ports.contains(&port), "{address} is not reserved");
+    }
 }
