@@ -1,9 +1,11 @@
 //! Where the leaf hashes of each slice are (journal/leaf-hashes.md).
 //!
 //! From cluster version 5 on, only a key's first tree has them in the archive. The others are in local
-//! files until their tree is spent, and the seed gives them afterwards. A faulty builder's hashes differ
-//! from the seed's, yet can be in valid signatures. So a slice is *unchecked* until the leader has computed
-//! it again, and has then either released its hashes or put them into the archive.
+//! files until their tree is spent or their key retired, and the seed gives them afterwards. A faulty builder's
+//! hashes differ from the seed's, yet can be in valid signatures. So a slice is *unchecked* until the leader
+//! has computed it again, and has then either released its hashes or put them into the archive.
+
+use std::ops::Range;
 
 use leafsign_protocol::TreeId;
 use leafsign_protocol::signer::has_stored_leaves;
@@ -113,7 +115,23 @@ impl LedgerState {
         let (key, mask) =
             (self.get_key(key_index), self.leaf_hashes.get_mask(key_index, tree_index));
         let leaves = key.get_tree_leaves(tree_index);
-        mask == 0 && leaves.end <= key.leaves.frontier && !key.leaves.has_unspent(leaves)
+        let is_spent = leaves.end <= key.leaves.frontier && !key.leaves.has_unspent(leaves);
+        mask == 0 && (is_spent || key.is_retired())
+    }
+
+    pub fn get_slice_leaves(&self, slice: SliceId) -> Range<u64> {
+        let key = self.get_key(slice.key_index);
+        let len = key.get_tree_len() / u64::from(key.get_layout().get_slice_count());
+        let start =
+            key.get_tree_leaves(slice.tree_index).start + u64::from(slice.slice_index) * len;
+        start..start + len
+    }
+
+    /// Returns whether the key of `slice` was retired before any of the slice's leaves was leased. No
+    /// signature then depends on its hashes.
+    pub fn is_slice_unusable(&self, slice: SliceId) -> bool {
+        let key = self.get_key(slice.key_index);
+        key.is_retired() && self.get_slice_leaves(slice).start >= key.leaves.frontier
     }
 
     pub(super) fn store_slice(

@@ -17,6 +17,8 @@ use crate::state::{KeyIndex, LeafHashes, LedgerState, SliceId, SliceLayout, Tree
 
 /// One check computes about this many leaves, which is one slice of the default tree.
 const MAX_CHECKED_LEAF_COUNT: u64 = 4096;
+/// An unusable slice is not computed. It counts as this many leaves, which bounds the entry that releases it.
+const UNUSABLE_SLICE_COST: u64 = 16;
 /// One review reads or asks for the slices of about one default tree, which have 1 MiB.
 const MAX_REVIEWED_SLICE_COUNT: usize = 8;
 
@@ -68,6 +70,7 @@ impl LeafTask {
 
 /// Returns the first slices from `cursor` on, and then from the first key on, whose leaves are reserved.
 /// So a key's next leaves are normally checked before they sign, and an unused key costs nothing.
+/// The slices of a retired key are all due.
 fn select_due_slices(
     state: &LedgerState,
     mut cursor: (KeyIndex, u32),
@@ -85,20 +88,21 @@ fn select_due_slices(
         };
         let SliceId { key_index, tree_index, .. } = slices[0];
         let key = state.get_key(key_index);
-        if u64::from(tree_index) >= key.first_uncertified {
+        if u64::from(tree_index) >= key.first_uncertified && !key.is_retired() {
             cursor = (KeyIndex(key_index.0 + 1), 0);
             continue;
         }
         cursor = (key_index, tree_index + 1);
-        let slice_len = key.get_tree_len() / u64::from(key.get_layout().get_slice_count());
         for slice in slices.into_iter().filter(&is_selectable) {
-            let start =
-                key.get_tree_leaves(tree_index).start + u64::from(slice.slice_index) * slice_len;
-            if start < key.leaves.ceiling.max(key.leaves.frontier)
-                && leaf_count < MAX_CHECKED_LEAF_COUNT
-            {
+            let leaves = state.get_slice_leaves(slice);
+            let cost = match leaves.start < key.leaves.ceiling.max(key.leaves.frontier) {
+                _ if state.is_slice_unusable(slice) => UNUSABLE_SLICE_COST,
+                true => leaves.end - leaves.start,
+                false => continue,
+            };
+            if leaf_count < MAX_CHECKED_LEAF_COUNT {
                 selected.push(slice);
-                leaf_count += slice_len;
+                leaf_count += cost;
             }
         }
     }
@@ -110,8 +114,9 @@ fn check_slice(
     context: &JobContext,
     slice: SliceId,
 ) -> Result<SliceCheck, ReplicaError> {
-    // A tree that was skipped without a certificate has signed nothing.
-    let Some(source) = TreeSource::from_certified(state, slice.key_index, slice.tree_index) else {
+    // A tree that was skipped without a certificate has signed nothing, like an unusable slice.
+    let source = TreeSource::from_certified(state, slice.key_index, slice.tree_index);
+    let Some(source) = source.filter(|_| !state.is_slice_unusable(slice)) else {
         return Ok(SliceCheck::Reproduced);
     };
     let check_subtrees = || {

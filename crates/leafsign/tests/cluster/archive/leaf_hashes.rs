@@ -1,6 +1,7 @@
-//! The deletion of a spent tree's leaf hashes.
+//! The deletion of the leaf hashes of a spent tree, and of a retired key.
 
-use leafsign_client::BatchRequest;
+use leafsign_client::{BatchRequest, Client};
+use tokio::runtime::Runtime;
 
 use super::*;
 
@@ -13,18 +14,21 @@ fn list_tree_indexes(node: &Node) -> Vec<u32> {
     names.filter_map(|name| parse_name(name.to_str()?)).collect()
 }
 
+/// Returns the signatures of the messages from 0 to `message_count`.
+fn sign_numbers(runtime: &Runtime, client: &Client, message_count: usize) -> Vec<bytes::Bytes> {
+    let create_request =
+        |number| BatchRequest { request_id: None, message: format!("{number}").into() };
+    let requests = Vec::from_iter((0..message_count).map(create_request));
+    let sign_batch = |batch| runtime.block_on(client.sign_batch("key", batch)).unwrap();
+    requests.chunks(200).flat_map(sign_batch).map(|it| it.unwrap().bytes).collect()
+}
+
 #[test]
 fn retry_in_a_spent_tree_has_the_same_bytes_without_its_leaf_hashes() {
     let cluster = create_builder().signer_count(1).start();
     cluster.run_command("key create key --params h5w2/h10w2 --max-rate 100000".split(' '));
-    let (client, runtime) = (cluster.create_client(), tokio::runtime::Runtime::new().unwrap());
-    let create_request =
-        |number| BatchRequest { request_id: None, message: format!("{number}").into() };
-    let requests = Vec::from_iter((0..2 * TREE_LEN + 100).map(create_request));
-    let sign_all = || {
-        let sign_batch = |batch| runtime.block_on(client.sign_batch("key", batch)).unwrap();
-        Vec::from_iter(requests.chunks(200).flat_map(sign_batch).map(|it| it.unwrap().bytes))
-    };
+    let (client, runtime) = (cluster.create_client(), Runtime::new().unwrap());
+    let sign_all = || sign_numbers(&runtime, &client, 2 * TREE_LEN + 100);
     let signatures = sign_all();
     for node in &cluster.ledgers {
         wait_until("only the trees with unspent leaves have a file", || {
@@ -41,4 +45,28 @@ fn retry_in_a_spent_tree_has_the_same_bytes_without_its_leaf_hashes() {
     cluster.get_signer(0).restart();
     cluster.wait_until_ready();
     assert!(sign_all() == signatures);
+}
+
+#[test]
+fn retired_key_keeps_no_file_and_answers_retries_with_the_same_bytes() {
+    let cluster = create_builder().signer_count(1).start();
+    cluster.run_command("key create key --params h5w2/h10w2 --max-rate 100000".split(' '));
+    let (client, runtime) = (cluster.create_client(), Runtime::new().unwrap());
+    let signatures = sign_numbers(&runtime, &client, TREE_LEN + 100);
+    cluster.run_command("key update key --prebuilt-leaves 8192".split(' '));
+    for node in &cluster.ledgers {
+        wait_until("trees are built in advance", || {
+            (list_tree_indexes(node).into_iter().max() >= Some(7)).then_some(())
+        });
+    }
+    cluster.run_command("key retire key --after 1s".split(' '));
+    for node in &cluster.ledgers {
+        wait_until("the retired key has no file", || {
+            list_tree_indexes(node).is_empty().then_some(())
+        });
+    }
+
+    cluster.get_signer(0).restart();
+    cluster.wait_until_ready();
+    assert!(sign_numbers(&runtime, &client, TREE_LEN + 100) == signatures);
 }

@@ -250,7 +250,8 @@ fn read_manifest(directory: &Path) -> Manifest {
 super::test_releases!(names_only_reserved_ports);
 fn names_only_reserved_ports(release: &str) {
     let fixture = Fixture::extract(release, "killed");
-    let addresses = fixture.run_shell("grep -rhoE '(127.0.0.1|localhost):[0-9]+' --include '*.toml'");
+    let addresses =
+        fixture.run_shell("grep -rhoE '(127.0.0.1|localhost):[0-9]+' --include '*.toml'");
     assert!(!addresses.is_empty());
     for address in addresses.lines() {
         let port: u16 = address.split_once(':').unwrap().1.parse().unwrap();
