@@ -73,7 +73,9 @@ impl Replica {
 
     fn list_conflicting_signers(&self) -> Vec<String> {
         let is_missing = |it: AnsweredMark| self.marks.is_missing(self.raft.get_log(), &it.mark);
-        let signers = self.signers.list_connected().filter(|_| self.needs_migration());
+        // An empty log has no version, and lacks every mark.
+        let is_migration = self.needs_migration() && self.raft.get_log().get_next_index() > 0;
+        let signers = self.signers.list_connected().filter(|_| is_migration);
         let signers = signers.filter(|signer| signer.observed.answered.is_some_and(is_missing));
         signers.map(|signer| signer.name.to_string()).collect()
     }

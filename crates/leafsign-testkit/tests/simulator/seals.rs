@@ -268,3 +268,15 @@ fn advises_no_generation_while_a_store_is_unreachable() {
         Ok(())
     });
 }
+
+#[test]
+fn advises_no_deletion_of_a_signer_s_mark_after_the_loss_of_every_disk() {
+    assert_passes(&create_settings(), |world| {
+        keep_signing(world, 1000)?;
+        world.inject_fault(Fault::EraseDisks(list_replicas(world)));
+        world.run_for(5000)?;
+        let advice = wait_for_seal(world)?;
+        assert!(advice.contains("holds a history") && !advice.contains("signer.state"), "{advice}");
+        Ok(())
+    });
+}
