@@ -4,6 +4,7 @@
 //! Restore points share pieces. Seeds are only wrapped. docs/internals/storage.md describes the format.
 
 mod checkpoint;
+mod damaged_pieces;
 mod history;
 mod index;
 mod keys;

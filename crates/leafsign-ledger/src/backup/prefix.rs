@@ -93,18 +93,21 @@ impl Backup {
         else {
             return Ok(false);
         };
-        // No proof covers an accepted prefix, so the backup's records may be the only intact ones.
         if prefix.is_accepted {
-            let replaced = self.read_unverified_range(range.clone())?;
-            let hash = hex::encode(compute_hash(&replaced));
-            let name = format!("{REPLACED_RECORDS_PREFIX}{:016}-{hash}", range.start);
-            self.write_object(name, replaced)?;
+            self.save_replaced_records(range.start, self.read_unverified_range(range.clone())?)?;
         }
         let is_replaced = self.replace_records(range.start, records)?;
         if let Some(comparison) = self.prefix_comparison.as_mut().filter(|_| is_replaced) {
             comparison.differing_ranges.retain(|other| *other != range);
         }
         Ok(is_replaced)
+    }
+
+    /// Keeps the backup's `bytes` at `offset` of an accepted prefix. No proof covers that prefix, so they
+    /// may have the only intact records.
+    pub(super) fn save_replaced_records(&mut self, offset: u64, bytes: Vec<u8>) -> Result<()> {
+        let hash = hex::encode(compute_hash(&bytes));
+        self.write_object(format!("{REPLACED_RECORDS_PREFIX}{offset:016}-{hash}"), bytes)
     }
 
     /// Passes whole records that cover the prefix to `consume`, with their offset. Returns false if a

@@ -42,18 +42,23 @@ impl Backup {
             }
         }
         self.pieces.splice(indexes, pieces);
+        self.update_placeholder_ranges(offset, records);
+        Ok(true)
+    }
 
+    /// Call it once the next restore point has the whole `records` at `offset`.
+    pub(super) fn update_placeholder_ranges(&mut self, offset: u64, records: &[u8]) {
+        let range = offset..offset + records.len() as u64;
         let previous = std::mem::take(&mut self.placeholder_ranges);
         let before = previous.iter().map(|it| it.start..it.end.min(range.start));
         self.placeholder_ranges.extend(before.filter(|it| !it.is_empty()));
         add_placeholder_ranges(&mut self.placeholder_ranges, records, offset);
         let after = previous.iter().map(|it| it.start.max(range.end)..it.end);
         self.placeholder_ranges.extend(after.filter(|it| !it.is_empty()));
-        Ok(true)
     }
 
     /// Returns the indexes of the pieces that overlap `range`.
-    fn locate_pieces(&self, range: &Range<u64>) -> Range<usize> {
+    pub(super) fn locate_pieces(&self, range: &Range<u64>) -> Range<usize> {
         self.pieces.partition_point(|piece| piece.get_range().end <= range.start)
             ..self.pieces.partition_point(|piece| piece.get_range().start < range.end)
     }

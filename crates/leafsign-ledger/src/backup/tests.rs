@@ -1,3 +1,4 @@
+mod damaged_pieces;
 mod index;
 mod pages;
 

@@ -53,10 +53,12 @@ pub use self::index::{IndexFileVerifier, PlannedLookup};
 pub use self::index_check::{IndexCheck, IndexCheckStep};
 pub use self::partial::{FetchLimits, PartialCopy};
 pub use self::reader::ArchiveReader;
+#[cfg(feature = "simulation")]
+pub use self::record::encode_placeholder;
 pub use self::record::{
     ArchiveRecord, Attribution, BindingRecord, EVENT_BLOB_KIND, LostRequests, MAX_ATTRIBUTION_LEN,
     MAX_BLOB_LEN, has_placeholder, is_placeholder_frame, parse_records_at, skip_records,
-    verify_received_records,
+    starts_with_record, verify_received_records,
 };
 use self::record::{MAX_REQUEST_ID_LEN, encode_binding, encode_blob};
 pub use self::remote::request::{Fetch, FetchResult, HistoryRequest, IndexListing, ListedFile};

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
-use leafsign_ledger::backup::{Backup, Damage, LoggedPrefix, ManifestCache, ScrubPass};
+use leafsign_ledger::backup::{Backup, Damage, LoggedPrefix, ManifestCache, Piece, ScrubPass};
 use leafsign_ledger::storage::{BlockHashes, StorageError, has_placeholder};
 use leafsign_ledger::transfer::{
     Source, TransferError, complete_checkpoint, copy_archive, read_range,
@@ -239,10 +239,15 @@ impl BackupJob<'_> {
                 base.position
             )));
         }
-        tokio::select! {
-            result = self.repair_backup(source, checkpoint.mark, &damage) => result?,
+        let repair_damage = async {
+            let copy = checkpoint.clone();
+            let facts = self.update_backup(move |backup| backup.read_archive_facts(&copy)).await?;
+            self.repair_backup(source, checkpoint.mark, &damage, facts.prefix).await.map(|()| facts)
+        };
+        let facts = tokio::select! {
+            result = repair_damage => result?,
             never = source.renew_export(checkpoint.mark) => never,
-        }
+        };
 
         let append_records =
             |records: Bytes| self.spawn_update(move |backup| backup.append_archive(&records));
@@ -251,8 +256,6 @@ impl BackupJob<'_> {
             never = source.renew_export(checkpoint.mark) => never,
         };
         result.map_err(|error| self.convert_transfer_error(source, error))?;
-        let copy = checkpoint.clone();
-        let facts = self.update_backup(move |backup| backup.read_archive_facts(&copy)).await?;
         if let Some(prefix) = facts.prefix {
             tokio::select! {
                 result = self.repair_prefix(source, checkpoint.mark, prefix) => result?,
@@ -346,25 +349,10 @@ impl BackupJob<'_> {
         source: &ReplicaSource<'_>,
         mark: Mark,
         damage: &Damage,
+        prefix: Option<LoggedPrefix>,
     ) -> Result<(), BackupError> {
         for &piece in &damage.pieces {
-            let result = read_range(source, mark, Part::Archive, piece.get_range()).await;
-            let bytes = result.map_err(|error| self.convert_transfer_error(source, error))?;
-            let (name, slot) = (piece.get_name(), source.slot);
-            if self.update_backup(move |backup| backup.repair_piece(piece, bytes)).await? {
-                eprintln!("warning: {name} was damaged or missing; repaired it from {slot}");
-            } else if self.access_backup(|backup| Ok(backup.discard_superseded_piece(piece)))? {
-                eprintln!(
-                    "warning: {name} is damaged or missing, and later generations have replaced \
-                     its records; the restore points that need it will be removed"
-                );
-            } else {
-                let error = anyhow!(
-                    "{name} is damaged in the backup, and so is its copy on {slot}; if no replica \
-                     has it, use a new --output-directory"
-                );
-                return Err(BackupError::Transient(error));
-            }
+            self.repair_piece(source, mark, piece, prefix).await?;
         }
         for range in self.access_backup(|backup| Ok(backup.list_placeholder_ranges()))? {
             // The source may still lack these records.
@@ -387,6 +375,48 @@ impl BackupJob<'_> {
             backup.discard_restore_points(&damage.other_names);
             Ok(())
         })
+    }
+
+    /// Writes the damaged `piece` again, or else leaves it out of the next restore point.
+    async fn repair_piece(
+        &self,
+        source: &ReplicaSource<'_>,
+        mark: Mark,
+        piece: Piece,
+        prefix: Option<LoggedPrefix>,
+    ) -> Result<(), BackupError> {
+        let read_archive = async |range| {
+            let result = read_range(source, mark, Part::Archive, range).await;
+            result.map_err(|error| self.convert_transfer_error(source, error))
+        };
+        let discard_piece = || self.access_backup(|it| Ok(it.discard_superseded_piece(piece)));
+        let (name, slot) = (piece.get_name(), source.slot);
+        let bytes = read_archive(piece.get_range()).await?;
+        if self.update_backup(move |backup| backup.repair_piece(piece, bytes)).await? {
+            eprintln!("warning: {name} was damaged or missing; repaired it from {slot}");
+            return Ok(());
+        }
+        if discard_piece()? {
+            eprintln!(
+                "warning: {name} is damaged or missing, and later restore points have replaced its \
+                 records; the restore points that need it will be removed"
+            );
+            return Ok(());
+        }
+        let range = self.access_backup(|backup| Ok(backup.locate_piece_replacement(piece)))?;
+        let bytes = read_archive(range).await?;
+        if !self.update_backup(move |it| it.replace_damaged_piece(piece, &bytes, prefix)).await? {
+            return Err(BackupError::Transient(anyhow!(
+                "{name} is damaged in the backup, and so is its copy on {slot}; if no replica has \
+                 it, use a new --output-directory"
+            )));
+        }
+        discard_piece()?;
+        eprintln!(
+            "warning: {name} is damaged or missing; replaced it with the present records of {slot}, \
+             and the restore points that need it will be removed"
+        );
+        Ok(())
     }
 
     /// Replaces the records from before release 0.4.0 that differ from the ledger's logged hashes.

@@ -244,9 +244,9 @@ fn backups_and_searches_state_an_accepted_loss_of_a_record_and_its_index() {
     check_accepted_loss(true);
 }
 
-#[test]
-fn backup_passes_a_damaged_piece_whose_placeholder_a_later_generation_has_replaced() {
-    const BACKUP_COMMAND: &str = "leafsign cluster backup --output backup 2>&1 || true";
+/// Takes a backup that has a placeholder, and then gives a replica the record back. Returns the cluster, and
+/// the script that damages the backup's first piece.
+fn back_up_a_placeholder() -> (RecordedCluster, String) {
     let recorded = start_cluster();
     let fixture = &recorded.fixture;
     ["lost-request", "intact-request"]
@@ -262,15 +262,37 @@ fn backup_passes_a_damaged_piece_whose_placeholder_a_later_generation_has_replac
     let piece_name = recorded.run_shell("ls backup/archive-* | head -1");
     let file = std::fs::OpenOptions::new().write(true).open(segment_path).unwrap();
     file.write_all_at(b"lost-request", offset as u64).unwrap();
-    wait_until("a backup has the record", || {
-        recorded.run_shell(BACKUP_COMMAND).contains("backed up to").then_some(())
-    });
+    (recorded, format!("chmod u+w {0}; echo damage > {0}", piece_name.trim()))
+}
 
-    recorded.run_shell(&format!("chmod u+w {0}; echo damage > {0}", piece_name.trim()));
-    let output = wait_until("a backup succeeds", || {
-        let output = recorded.run_shell(BACKUP_COMMAND);
+/// Returns the output of the first backup that succeeds.
+fn wait_for_backup(recorded: &RecordedCluster) -> String {
+    wait_until("a backup succeeds", || {
+        let output = recorded.run_shell("leafsign cluster backup --output backup 2>&1 || true");
         output.contains("backed up to").then_some(output)
-    });
-    assert!(output.contains("later generations have replaced its records"), "{output}");
+    })
+}
+
+#[test]
+fn backup_passes_a_damaged_piece_whose_placeholder_a_later_restore_point_has_replaced() {
+    let (recorded, damage_script) = back_up_a_placeholder();
+    wait_for_backup(&recorded);
+    recorded.run_shell(&damage_script);
+    let output = wait_for_backup(&recorded);
+    assert!(output.contains("later restore points have replaced its records"), "{output}");
     recorded.run_shell("leafsign cluster verify-backup --backup backup");
+}
+
+#[test]
+fn backup_replaces_a_damaged_piece_whose_record_the_ledger_has_repaired() {
+    let (recorded, damage_script) = back_up_a_placeholder();
+    wait_until("no replica has a damaged record", || {
+        let mut statuses = recorded.fixture.cluster.get_statuses().into_iter();
+        statuses.all(|it| it.is_some_and(|it| it.damaged_archive_offset.is_none())).then_some(())
+    });
+    recorded.run_shell(&damage_script);
+    let output = wait_for_backup(&recorded);
+    assert!(output.contains("replaced it with the present records"), "{output}");
+    recorded.run_shell("leafsign cluster verify-backup --backup backup");
+    assert!(!wait_for_backup(&recorded).contains("warning"));
 }
