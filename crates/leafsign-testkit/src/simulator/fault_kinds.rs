@@ -170,6 +170,8 @@ pub enum StalledWorkers {
     Applier,
     /// The whole disk hangs.
     Both,
+    /// No core is idle, so no job of the lowest priority that starts meanwhile ends.
+    IdleJobs,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -242,11 +242,15 @@ impl World {
 
     fn stall_workers(&mut self, slot: Slot, stalled: StalledWorkers, until_ms: u64) {
         let Some(process) = &mut self.get_replica(NodeId::Replica(slot)).process else { return };
-        if stalled != StalledWorkers::Applier {
-            process.workers.log_stalled_until_ms = until_ms;
-        }
-        if stalled != StalledWorkers::Log {
-            process.workers.applier_stalled_until_ms = until_ms;
+        let workers = &mut process.workers;
+        match stalled {
+            StalledWorkers::Log => workers.log_stalled_until_ms = until_ms,
+            StalledWorkers::Applier => workers.applier_stalled_until_ms = until_ms,
+            StalledWorkers::Both => {
+                (workers.log_stalled_until_ms, workers.applier_stalled_until_ms) =
+                    (until_ms, until_ms)
+            }
+            StalledWorkers::IdleJobs => workers.idle_jobs_stalled_until_ms = until_ms,
         }
     }
 

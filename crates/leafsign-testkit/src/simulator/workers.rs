@@ -22,6 +22,8 @@ pub struct Workers {
     pub log_stalled_until_ms: u64,
     /// The same for the applier.
     pub applier_stalled_until_ms: u64,
+    /// The same for the jobs of [`JobQueueKind::Idle`] that start before it.
+    pub idle_jobs_stalled_until_ms: u64,
     /// The states that the applier has reached since they were last taken.
     pub applied_states: Vec<AppliedState>,
     log_writer: LogWriter,
@@ -79,6 +81,7 @@ impl Workers {
             disk_delay_ms: 0,
             log_stalled_until_ms: 0,
             applier_stalled_until_ms: 0,
+            idle_jobs_stalled_until_ms: 0,
             applied_states: Vec::new(),
             log_writer: LogWriter::new(disk, log_files),
             rng,
@@ -145,6 +148,8 @@ impl Workers {
                 if job.queue_kind == JobQueueKind::Checkpoint {
                     end_ms = self.checkpoint_end_ms.max(end_ms + self.disk_delay_ms);
                     self.checkpoint_end_ms = end_ms;
+                } else if job.queue_kind == JobQueueKind::Idle {
+                    end_ms = end_ms.max(self.idle_jobs_stalled_until_ms);
                 }
                 self.jobs.push((end_ms, job));
             }

@@ -3,6 +3,7 @@
 use leafsign_protocol::{ReplicaChange, Slot, SlotSet};
 use leafsign_testkit::simulator::{Fault, NodeId, SeedRunner, Settings, World, run_member_seed};
 
+use crate::interrupted_moves::stall_change;
 use crate::script::{
     FAULT_DURATION_MS, Outcome, assert_passes, assert_refused, create_settings, isolate,
     keep_signing, kill, list_replicas, recover_restored, replace_disks, start_generation, try_sign,
@@ -53,6 +54,24 @@ fn keeps_the_promises_through_random_changes_under_random_faults() {
     for name in ["voter_additions", "voter_removals"] {
         assert!(summary.counters.contains_key(name), "no {name} in {:?}", summary.counters);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lost machine blocks a move and its own removal")]
+fn known_issue_removes_a_replica_that_is_lost_during_a_move() {
+    assert_passes(&create_member_settings(), |world| {
+        stall_change(world, 2, "stores.Joint", vec![3, 4, 5], 1000)?;
+        kill(world, list_nodes(2..3), FAULT_DURATION_MS);
+        world.run_for(20_000)?;
+        keep_signing(world, 300)?;
+        let reply = world.start_change(ReplicaChange::Remove { slot: Slot(2) })?;
+        assert!(
+            !format!("{reply:?}").contains("a move of the stores is unfinished"),
+            "known issue: a lost machine blocks a move and its own removal"
+        );
+        reply.expect("the removal starts");
+        world.wait_for_members(SlotSet::from_count(2))
+    });
 }
 
 #[test]

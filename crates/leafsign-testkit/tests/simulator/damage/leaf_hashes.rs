@@ -1,7 +1,7 @@
 //! The leaf hashes outside the archive: their deletion, their loss, and those of a faulty builder.
 
 use leafsign_protocol::mutants::Mutant;
-use leafsign_testkit::simulator::Property;
+use leafsign_testkit::simulator::{Property, StalledWorkers};
 
 use super::certificates::{KEY, TREE_LEN, assert_retries, sign_in_faulty_trees, sign_with_new_key};
 use super::*;
@@ -44,6 +44,30 @@ fn answers_the_retries_of_faulty_trees_without_any_file() {
         take_backup(world)?;
         restore_backup(world, 1)?;
         assert_retries(world, &requests)
+    });
+}
+
+/// The leader has no idle core for its checks, so the backup lacks the faulty builder's hashes.
+#[test]
+#[should_panic(expected = "known issue: a retry in a faulty tree fails after a restore")]
+fn known_issue_answers_retries_in_a_faulty_tree_that_was_unchecked_in_the_backup() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        let (slots, workers) = (world.list_slots(), StalledWorkers::IdleJobs);
+        world.inject_fault(Fault::StallWorkers { slots, workers, duration_ms: FAULT_DURATION_MS });
+        let requests = sign_in_faulty_trees(world, 3)?;
+        take_backup(world)?;
+        restore_backup(world, 1)?;
+        kill(world, vec![NodeId::Signer(0)], 100);
+        world.run_for(OBSERVATION_MS)?;
+        sign(world, MAIN_KEY)?;
+        for request in requests.iter().step_by(TREE_LEN / 4) {
+            let answer = world.call_signer(0, request.clone(), 10_000)?;
+            assert!(
+                matches!(answer, Some(Answer::Signature(..))),
+                "known issue: a retry in a faulty tree fails after a restore: {answer:?}"
+            );
+        }
+        Ok(())
     });
 }
 

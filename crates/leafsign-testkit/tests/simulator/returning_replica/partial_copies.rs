@@ -216,6 +216,27 @@ fn signs_after_a_restore_while_only_the_backup_has_the_history() {
     });
 }
 
+/// The history's rate limits only a partial copy, which would need over a minute.
+#[test]
+fn lagging_replica_copies_all_that_it_lacks_before_it_votes() {
+    assert_passes(&create_partial_settings(), |world| {
+        keep_signing(world, 2000)?;
+        let slot = rank_slots(world)[2];
+        kill(world, vec![NodeId::Replica(slot)], FAULT_DURATION_MS);
+        sign_old_requests(world)?;
+        world.end_faults();
+        let is_copying =
+            |world: &World| find_status(world, slot).is_some_and(|it| it.catch_up.0.is_some());
+        assert!(world.run_until(TIMEOUT_MS, is_copying)?, "the log has sufficed");
+        let is_voter = |world: &World| {
+            find_status(world, slot).is_some_and(|it| it.voting_replicas.contains(&slot))
+        };
+        assert!(world.run_until(TIMEOUT_MS, is_voter)?);
+        assert!(!is_copying(world), "{slot} votes as a partial copy");
+        Ok(())
+    });
+}
+
 #[test]
 fn completes_no_backup() {
     assert_passes(&create_partial_settings(), |world| {

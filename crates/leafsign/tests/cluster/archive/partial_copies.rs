@@ -110,6 +110,27 @@ fn restore_signs_before_its_records_have_arrived_from_a_bucket() {
 }
 
 #[test]
+fn background_restore_signs_despite_a_damaged_piece_that_fails_a_whole_restore() {
+    let (fixture, mut signatures) = start_aged_ledger(0.0004);
+    fixture.run_shell("leafsign cluster backup --output-directory backup");
+    fixture.run_shell(
+        "piece=$(ls backup/archive-* | head -n 1); chmod u+w $piece
+        printf damage | dd of=$piece bs=1 seek=30000000 conv=notrunc status=none",
+    );
+    let restore = "env -u LEAFSIGN_OPERATOR_CONFIG leafsign cluster restore";
+    let whole_restore = format!("{restore} --backup backup --data-dir whole");
+    fixture.assert_failure(&whole_restore, 1, "its hash differs from its name");
+
+    assert!(restore_in_background(&fixture, "backup"));
+    recover_partial_replicas(&fixture);
+    sign_old_and_new(&fixture, &mut signatures, "new");
+    let (node, message) = (fixture.cluster.get_ledger(0), "differs from its name");
+    node.edit_config([("max_history_rate", (1 << 30).into())]);
+    node.restart();
+    wait_until("the replica finds the damage", || node.read_log().contains(message).then_some(()));
+}
+
+#[test]
 fn backup_replaces_a_damaged_part_of_its_index() {
     let (fixture, mut signatures) = start_aged_ledger(0.0004);
     let backup = "leafsign cluster backup --output-directory backup";
