@@ -6,10 +6,10 @@ use leafsign_protocol::operator::{CatchUpStatus, OperatorReplyFrame};
 use leafsign_protocol::{Mark, Priority, Slot};
 
 use super::eligibility::QuorumEligibility;
+use super::evidence::check_origin;
 use super::messages::PeerMessage;
 use super::recovery::{CatchUp, CatchUpEvent};
 use super::{Action, Phase, Replica};
-use crate::ReplicaError;
 use crate::disk::Metadata;
 use crate::timing::STEP_TIMEOUT;
 use crate::work::{ApplyTask, LogTask, Task};
@@ -34,7 +34,7 @@ impl Replica {
                     self.config.storage.archive_segment_len,
                 );
             }
-            self.enter_phase(Phase::CatchingUp(Box::new(catch_up)));
+            self.phase.enter(Phase::CatchingUp(Box::new(catch_up)));
             self.poll_catch_up(actions);
         }
     }
@@ -75,7 +75,7 @@ impl Replica {
         {
             // A catch-up pauses Raft, so one that fails must leave time for elections and commits.
             self.next_entry_drop_at = now + STEP_TIMEOUT;
-            self.enter_phase(Phase::Replacing);
+            self.phase.enter(Phase::Replacing);
             actions.push(Action::Run(Task::Apply(ApplyTask::DropBlockedEntries)));
         }
     }
@@ -83,7 +83,7 @@ impl Replica {
     /// The log keeps those entries, so they are dispatched again unless a checkpoint covers them.
     pub(super) fn handle_entries_dropped(&mut self, actions: &mut Vec<Action>) {
         (self.dispatched_count, self.unapplied_bytes) = (self.summary.get_applied_count(), 0);
-        self.enter_phase(Phase::Following);
+        self.phase.enter(Phase::Following);
         if let Some(source) = self.find_later_checkpoint_source() {
             self.start_catch_up(source, actions);
         }
@@ -97,7 +97,8 @@ impl Replica {
     }
 
     pub(super) fn poll_catch_up(&mut self, actions: &mut Vec<Action>) {
-        if let Err(error) = self.check_origin() {
+        let leader = self.peers.find_leader(self.now.monotonic).filter(|_| !self.is_committing());
+        if let Some(Err(error)) = leader.map(|it| check_origin(self.summary.header.origin, it)) {
             return self.stop(Err(error), actions);
         }
         let ready_peers = self.peers.list_ready_slots(self.now.monotonic);
@@ -122,19 +123,6 @@ impl Replica {
         let sources = self.peers.list_repair_sources(self.now.monotonic);
         let event = self.scrub.handle_reply(self.now.monotonic, frame, &sources);
         self.route_scrub_event(event, actions);
-    }
-
-    /// Fails if the others serve another bootstrap's history. No catch-up replaces this one, whose
-    /// only copy this disk may hold.
-    fn check_origin(&self) -> Result<(), ReplicaError> {
-        let leader = self.peers.find_leader(self.now.monotonic).filter(|_| !self.is_committing());
-        match self.summary.header.origin.zip(leader.and_then(|leader| leader.disk.origin)) {
-            Some((own, serving)) if own != serving => Err(ReplicaError::InvalidConfig(format!(
-                "data_dir holds cluster {own}, but the other replicas serve cluster {serving} of \
-                 another bootstrap; move data_dir aside, and start this replica again"
-            ))),
-            _ => Ok(()),
-        }
     }
 
     /// Calls `access` if a catch-up is running, and routes its events.
@@ -163,7 +151,7 @@ impl Replica {
                 CatchUpEvent::Abandon => ApplyTask::RemoveCopy,
             };
             if !matches!(task, ApplyTask::AppendCopy { .. }) {
-                self.enter_phase(Phase::Replacing);
+                self.phase.enter(Phase::Replacing);
             }
             actions.push(Action::Run(Task::Apply(task)));
         }
@@ -187,7 +175,7 @@ impl Replica {
         self.eligibility = QuorumEligibility::new(Metadata::default());
         self.gate.end_uptime();
         self.committed_at = None;
-        self.enter_phase(Phase::Replacing);
+        self.phase.enter(Phase::Replacing);
         actions.push(Action::Run(Task::Log(LogTask::Discard)));
     }
 }

@@ -159,7 +159,7 @@ impl Replica {
             return;
         }
         let Self { config, raft, summary, stores, proposal_queue, revocations, .. } = self;
-        let revoked_certificates = &revocations.revoked;
+        let revoked_certificates = revocations.get_revoked();
         let result = match &mut self.phase {
             Phase::Preparing(_) => {
                 let context = leader::Context {
@@ -172,7 +172,7 @@ impl Replica {
                     actions,
                 };
                 Leader::new(self.now, &context, snapshot.state.clone())
-                    .map(|leader| self.enter_phase(Phase::Leading(Box::new(leader))))
+                    .map(|leader| self.phase.enter(Phase::Leading(Box::new(leader))))
             }
             Phase::Recovering(cold_start) => {
                 cold_start.set_snapshot(snapshot.clone());
@@ -202,7 +202,7 @@ impl Replica {
             self.prefix = None;
         }
         self.summary = summary;
-        self.enter_phase(Phase::Following);
+        self.phase.enter(Phase::Following);
     }
 
     pub(super) fn handle_job_output(&mut self, output: JobOutput, actions: &mut Vec<Action>) {

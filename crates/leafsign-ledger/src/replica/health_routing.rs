@@ -98,8 +98,9 @@ impl Replica {
             voters.map(|peer| (peer.find_head_latency().unwrap_or(own_latency), peer.get_slot()));
         let mut latencies = Vec::from_iter(peer_latencies.chain([(own_latency, self.config.slot)]));
         latencies.sort_unstable();
+        let forecast = self.create_forecast();
         let mut confirmed = latencies.iter().filter(|(_, slot)| {
-            !matches!(self.predict_confirmation(*slot), Confirmation::Unconfirmed { .. })
+            !matches!(forecast.predict_confirmation(*slot), Confirmation::Unconfirmed { .. })
         });
         let slowest = confirmed.nth(self.get_voter_slots().len() / 2);
         slowest.or(latencies.last()).map_or(own_latency, |(latency, _)| *latency)

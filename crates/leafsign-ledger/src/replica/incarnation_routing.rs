@@ -1,15 +1,10 @@
 //! Routes the confirmation of incarnations, and the proxy writes to other slots' heads (H9 to H11).
 
-use std::time::Duration;
-
-use leafsign_protocol::{ReplicaId, Slot};
+use leafsign_protocol::Slot;
 
 use super::Replica;
-use super::messages::{IncarnationReport, PeerStatus};
-use super::recovery::{GroupView, HeadsAssessment, NodeReport};
-use super::seal_cause::SealCause;
-use super::single_rollback::{can_one_domain_explain_commit, is_one_domain_behind};
-use crate::consensus::Confirmation;
+use super::head_conditions::is_proxy_write_due;
+use super::messages::IncarnationReport;
 use crate::reservations::Head;
 
 impl Replica {
@@ -47,27 +42,24 @@ impl Replica {
         }
     }
 
-    /// Votes or acknowledges for the slots that a majority lacks only by H10. A proxy write ends the
-    /// incarnation of a running replica, so one that answers gets more time to write its head itself.
+    /// Votes or acknowledges for the slots that a majority lacks only by H10.
     pub(super) fn advance_proxy_writes(&mut self) {
         let Some(blocked) = self.raft.find_blocked_update().filter(|_| self.is_replicating())
         else {
             return;
         };
         let now = self.now.monotonic;
-        let timeout = Duration::from_millis(self.config.timing.election_timeout_ms);
         let blocked_duration =
             self.confirmations.record_blocking(now, self.raft.get_commit_count());
         let heads = self.stores.read_peer_heads(now, self.get_voter_slots());
         let is_overdue = |head: &Head| {
-            // The replica finishes one write of its head before it starts the awaited one.
-            let peer = self
-                .peers
-                .find_peer(head.id.slot)
-                .filter(|it| it.get_status().find_owned_head().is_some());
-            let latency = peer.and_then(|it| it.find_head_latency()).unwrap_or_default();
-            self.peers.get_idle_duration(now, head.id.slot) >= timeout
-                || blocked_duration >= 2 * (timeout + latency)
+            is_proxy_write_due(
+                now,
+                &self.peers,
+                head.id.slot,
+                blocked_duration,
+                &self.config.timing,
+            )
         };
         let writes = self.raft.plan_proxy_writes(blocked, &heads);
         if writes.is_empty() {
@@ -88,87 +80,6 @@ impl Replica {
                 >= self.config.timing.get_commit_timeout()
         {
             self.raft.resign(now);
-        }
-    }
-
-    /// Compares the heads in `statuses` with the highest commit (S7).
-    pub(super) fn assess_reported_heads(
-        &self,
-        nodes: &NodeReport,
-        statuses: &[&PeerStatus],
-    ) -> HeadsAssessment {
-        let heads = Vec::from_iter(statuses.iter().filter_map(|status| status.find_head()));
-        let is_confirmed =
-            |head: &Head| self.predict_confirmation(head.id.slot) == Confirmation::Confirmed;
-        let (members, regions) = (self.raft.get_log().get_members(), self.raft.get_regions());
-        // Commits before cluster version 4 did not wait for confirmed voters.
-        let is_tolerated = self.summary.header.has_version_4()
-            && is_one_domain_behind(members, regions, &heads, nodes.highest_commit, is_confirmed);
-        let is_accepted = self.confirmations.accepted_commit_count == Some(nodes.commit_count);
-        match nodes.assess_heads(&heads) {
-            HeadsAssessment::Behind if is_tolerated || is_accepted => HeadsAssessment::Current,
-            assessment => assessment,
-        }
-    }
-
-    /// Returns whether the heads lack a commit as they would after the rollback of one store or region,
-    /// beside a replica that lagged. Every voter would vote for this log, so H10 covers that case.
-    pub(super) fn may_be_single_rollback(&self, view: &GroupView<'_>) -> bool {
-        let (members, commit) = (view.log.get_members(), view.nodes.highest_commit);
-        let heads = Vec::from_iter(view.statuses.iter().filter_map(|it| it.find_owned_head()));
-        self.summary.header.has_version_4()
-            && view.heads == HeadsAssessment::Behind
-            && view.nodes.loss.is_none()
-            && heads.len() == self.get_voter_slots().len()
-            && heads
-                .iter()
-                .all(|head| members.is_promoted(head.id) && view.is_vote_counted(head.id))
-            && can_one_domain_explain_commit(members, self.raft.get_regions(), &heads, commit)
-            && view.statuses.iter().any(|status| status.disk.last < commit)
-    }
-
-    /// Returns the cause if `view` predicts a majority that is no quorum, even with `peer_heads`.
-    pub(super) fn find_unconfirmed_quorum(
-        &self,
-        view: &GroupView<'_>,
-        peer_heads: &[Head],
-    ) -> Option<SealCause> {
-        // The votes of the next campaign are newer than every running incarnation.
-        let predict_own_vote = |voter: ReplicaId| {
-            view.is_vote_counted(voter).then(|| self.predict_confirmation(voter.slot).to_current())
-        };
-        let predict_vote = |voter: ReplicaId| {
-            let head = peer_heads.iter().find(|it| it.id == voter && self.raft.can_use_head(it));
-            predict_own_vote(voter).or(head.map(Confirmation::from_proxied_head))
-        };
-        let has_majority = view.log.get_members().has_quorum(|voter| view.is_vote_counted(voter));
-        if !has_majority || self.raft.has_confirmed_quorum(predict_vote) {
-            return None;
-        }
-        let find_own_vote = |slot: &Slot| {
-            let mut ids = view.statuses.iter().map(|status| status.disk.id);
-            let is_promoted = |id: &ReplicaId| view.log.get_members().is_promoted(*id);
-            ids.find(|id| id.slot == *slot).filter(is_promoted).and_then(predict_own_vote)
-        };
-        let is_unconfirmed =
-            |slot: &Slot| find_own_vote(slot).is_some_and(|it| it != Confirmation::Confirmed);
-        Some(SealCause::Unconfirmed {
-            restarted_slot: self.get_voter_slots().iter().find(is_unconfirmed)?,
-            absent_slot: self
-                .get_voter_slots()
-                .iter()
-                .find(|slot| find_own_vote(slot).is_none())?,
-        })
-    }
-
-    /// Returns how this log would count a vote of the process that last reported for `slot`.
-    pub(super) fn predict_confirmation(&self, slot: Slot) -> Confirmation {
-        match self.peers.find_peer(slot) {
-            Some(peer) => {
-                let incarnation = peer.find_incarnation().map(|report| report.incarnation);
-                self.raft.classify_vote(slot, incarnation)
-            }
-            None => self.raft.get_confirmation(),
         }
     }
 

@@ -56,7 +56,7 @@ impl Replica {
     /// Returns the record with the latest replicas, in the log's stores or the configured ones.
     fn find_latest_record(&self) -> Option<&StoreRecord> {
         let configured_records = match &self.phase {
-            Phase::Following | Phase::Recovering(_) => &self.configured_records[..],
+            Phase::Following | Phase::Recovering(_) => self.outage.get_configured_records(),
             _ => &[],
         };
         let origin = self.summary.header.origin;

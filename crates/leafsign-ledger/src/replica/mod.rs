@@ -7,7 +7,7 @@
 //! [`requests`] answers.
 //!
 //! The components own their state and return events. The `*routing` modules pass events between
-//! them, and only this file changes the phase.
+//! them, and contain no safety rule.
 
 mod backlog;
 mod catch_up_routing;
@@ -18,7 +18,10 @@ mod eligibility;
 mod entry_times;
 mod evidence;
 #[cfg(test)]
+mod fixtures;
+#[cfg(test)]
 mod fuzz_tests;
+mod head_conditions;
 mod health_routing;
 mod history_copy;
 mod history_routing;
@@ -30,14 +33,17 @@ mod key_builds;
 mod known_replicas;
 mod leader;
 mod leaf_routing;
+mod local_revocations;
 mod maintenance;
 mod maintenance_routing;
 mod marks;
 mod membership_routing;
 mod messages;
 mod operator;
+mod outage_routing;
 mod peer_routing;
 mod peers;
+mod phase;
 mod placement;
 mod prefix_routing;
 mod proposal_queue;
@@ -52,6 +58,7 @@ mod rotation_routing;
 mod seal_advice;
 mod seal_cause;
 mod signer_evidence;
+mod signer_marks;
 mod signer_routing;
 mod signers;
 mod single_rollback;
@@ -65,7 +72,6 @@ mod timers;
 mod versions;
 mod witnesses;
 
-use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,6 +88,7 @@ use self::job_queues::JobQueues;
 use self::key_builds::KeyBuilds;
 use self::known_replicas::KnownReplicas;
 use self::leader::Leader;
+use self::local_revocations::LocalRevocations;
 use self::maintenance::{
     Checkpoints, DiskMonitor, Exports, LeafReviews, LogErasure, PrefixVerification, Scrub,
 };
@@ -89,19 +96,17 @@ use self::marks::Marks;
 use self::messages::{MAX_ENTRY_BYTES, PeerFrame, PeerMessage};
 use self::operator::AwaitedEpoch;
 use self::peers::Peers;
+use self::phase::Phase;
 use self::placement::LeaderPlacement;
 use self::proposal_queue::ProposalQueue;
-use self::recovery::{CampaignGate, CatchUp, ClockGap, ColdStart, DiagnosisTracker};
+use self::recovery::{CampaignGate, ClockGap, OutageMonitor};
 use self::requests::{ProposalTracker, ReplyQueue};
-use self::revocation_routing::LocalRevocations;
-use self::seal_cause::SealCause;
 use self::signers::Signers;
 use self::stalls::StallMonitor;
 use self::stores::Stores;
 use self::timers::{Timer, Timers};
 use crate::consensus::{Log, Output, Raft, Regions};
 use crate::disk::{HistoryEpochs, Metadata};
-use crate::reservations::{Head, StoreRecord};
 use crate::timing::{
     DISK_SPACE_INTERVAL, DRAIN_NOTICE, DRAIN_TIMEOUT, MAINTENANCE_INTERVAL, STATUS_INTERVAL,
 };
@@ -137,17 +142,7 @@ pub struct Replica {
     committed_at: Option<Duration>,
     gate: CampaignGate,
     confirmations: Confirmations,
-    /// `None` unless a majority answers and no group commits.
-    diagnosis: DiagnosisTracker,
-    /// The other slots' heads as the last diagnosis read them, also those of absent replicas.
-    stored_peer_heads: Vec<Head>,
-    /// The latest read of the configured stores since a group has committed. It outlasts
-    /// [`Phase::Recovering`], which ends until a majority of the replicas in these records answers.
-    configured_records: Vec<Arc<StoreRecord>>,
-    /// The diagnosis, once it is final and this replica has the highest log.
-    seal_cause: Option<SealCause>,
-    /// Whether the replica with the highest log has a `seal_cause`, so that no campaign can win.
-    is_sealed: bool,
+    outage: OutageMonitor,
     eligibility: QuorumEligibility,
     marks: Marks,
     stores: Stores,
@@ -173,22 +168,6 @@ pub struct Replica {
     revocations: LocalRevocations,
     leader_placement: LeaderPlacement,
     draining_since: Option<Duration>,
-}
-
-#[derive(Clone, Debug)]
-enum Phase {
-    /// A follower, a candidate or a learner.
-    Following,
-    /// Elected, and waiting for a snapshot of the applied state.
-    Preparing(Ballot),
-    Leading(Box<Leader>),
-    /// No group can commit. Raft goes on, in case one can after all.
-    Recovering(Box<ColdStart>),
-    /// Copying a peer's state. Raft is paused.
-    CatchingUp(Box<CatchUp>),
-    /// The applier is installing or discarding the state. Raft is paused.
-    Replacing,
-    Stopped,
 }
 
 impl Replica {
@@ -242,11 +221,7 @@ impl Replica {
             committed_at: None,
             gate: CampaignGate::default(),
             confirmations: Confirmations::default(),
-            diagnosis: DiagnosisTracker::default(),
-            stored_peer_heads: Vec::new(),
-            configured_records: Vec::new(),
-            seal_cause: None,
-            is_sealed: false,
+            outage: OutageMonitor::default(),
             eligibility: QuorumEligibility::new(metadata),
             marks: Marks::default(),
             stores: Stores::new(&config),
@@ -316,7 +291,10 @@ impl Replica {
         if has_committed || self.raft.is_idle(now.monotonic) {
             self.committed_at = Some(now.monotonic);
         }
-        self.update_uptime();
+        if self.is_committing() {
+            let fresh_statuses = self.peers.list_fresh_statuses(now.monotonic);
+            self.gate.update_uptime(&self.raft, &self.summary.members, fresh_statuses);
+        }
         self.record_entry_times();
     }
 
@@ -437,14 +415,11 @@ impl Replica {
         if let Some(leader) = self.get_leader() {
             leader.set_time(now);
         }
-        let monotonic_gap_ms = now.monotonic.abs_diff(earlier.monotonic).as_millis() as u64;
-        let gap_ms = now.wall_time_ms.abs_diff(earlier.wall_time_ms).max(monotonic_gap_ms);
-        if gap_ms > self.config.timing.max_pause_ms {
-            tracing::warn!(gap_ms, "the clocks show a gap, so the replica reads its head again");
-            self.gate = CampaignGate::from_clock_gap(ClockGap::measure(earlier, now));
+        if let Some(gap) = ClockGap::detect(earlier, now, self.config.timing.max_pause_ms) {
+            tracing::warn!(?gap, "the clocks show a gap, so the replica reads its head again");
+            self.gate = CampaignGate::from_clock_gap(gap);
             self.peers.renew_challenge(now);
-            // An operator's confirmation that waits in a socket is about the time before the gap.
-            (self.diagnosis, self.seal_cause) = Default::default();
+            self.outage.discard_diagnosis();
             (self.timers, self.committed_at) = (Timers::default(), None);
             self.stores.invalidate_cached_head();
             self.stores.get_objects().discard_pending_samples();
@@ -552,28 +527,6 @@ impl Replica {
         }
     }
 
-    /// Makes a transition that a component has asked for. Those of leadership follow Raft instead.
-    fn enter_phase(&mut self, phase: Phase) {
-        let is_allowed = matches!(
-            (&self.phase, &phase),
-            (Phase::Following, Phase::Recovering(_))
-                | (Phase::Recovering(_) | Phase::Replacing, Phase::Following)
-                | (Phase::Preparing(_), Phase::Leading(_))
-                | (
-                    Phase::Following | Phase::Recovering(_),
-                    Phase::CatchingUp(_) | Phase::Replacing
-                )
-                | (Phase::CatchingUp(_), Phase::Replacing)
-        );
-        assert!(
-            is_allowed,
-            "phase {:?} cannot follow {:?}",
-            discriminant(&phase),
-            discriminant(&self.phase)
-        );
-        self.phase = phase;
-    }
-
     /// Stops all output permanently.
     fn stop(&mut self, result: Result<(), ReplicaError>, actions: &mut Vec<Action>) {
         if !matches!(std::mem::replace(&mut self.phase, Phase::Stopped), Phase::Stopped) {
@@ -582,10 +535,7 @@ impl Replica {
     }
 
     fn is_replicating(&self) -> bool {
-        matches!(
-            self.phase,
-            Phase::Following | Phase::Preparing(_) | Phase::Leading(_) | Phase::Recovering(_)
-        )
+        self.phase.is_replicating()
     }
 
     fn get_leader(&mut self) -> Option<&mut Leader> {
@@ -607,7 +557,7 @@ impl Replica {
             summary,
             stores,
             proposal_queue,
-            revocations: LocalRevocations { revoked: revoked_certificates, .. },
+            revocations,
             ..
         } = self
         else {
@@ -619,7 +569,7 @@ impl Replica {
             summary,
             stores,
             proposal_queue,
-            revoked_certificates,
+            revoked_certificates: revocations.get_revoked(),
             actions,
         };
         context.raft.is_leader().then(|| access(leader, &mut context))

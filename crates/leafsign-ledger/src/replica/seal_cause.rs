@@ -113,6 +113,11 @@ impl SealCause {
         Some(format!("Only if {condition}, run {STORES_LOST}."))
     }
 
+    /// Returns whether an operator's assertion that nothing was lost lets the replicas elect a leader.
+    pub fn is_confirmable(&self) -> bool {
+        matches!(self, Self::NoSurvivor | Self::Unconfirmed { .. } | Self::HeadsBehind)
+    }
+
     /// Intact heads let no leader commit a seal for a committed mark that its history lacks.
     pub fn from_seal(seal: Seal, has_heads: bool) -> Self {
         match seal {

@@ -12,10 +12,11 @@ use leafsign_protocol::signer::{
 use leafsign_protocol::{Address, Appended, ConnectionId, Mark, Priority, encode};
 
 use super::backlog::convert_to_millis;
-use super::marks::MarkLookupResult;
+use super::evidence::LocalHistory;
 use super::messages::{Proposal, Request};
 use super::requests::{PendingProposal, Proposer, compute_shortcut_counter};
 use super::signer_evidence::CheckedEvidence;
+use super::signer_marks::{ComparedSignerMark, contradicts_mark};
 use super::signers::Connection;
 use super::witnesses::WitnessResponse;
 use super::{Action, Phase, Replica};
@@ -104,7 +105,7 @@ impl Replica {
     /// Returns whether this replica has the latest data of a sealed ledger. A later epoch may have
     /// given a lost key's name to another key.
     fn may_serve_public_keys(&self) -> bool {
-        (self.seal_cause.is_some() || self.get_seal().is_some())
+        (self.outage.get_own_seal_cause().is_some() || self.get_seal().is_some())
             && self.is_replicating()
             && !self.checkpoints.is_diverged()
             && !self.needs_migration()
@@ -137,9 +138,7 @@ impl Replica {
     ) {
         // A draining replica still accepts what its signers sent before they heard of it.
         let is_mark_missing = mark.is_some_and(|mark| {
-            Some(mark) <= self.summary.mark
-                && self.raft.get_log().contains(&mark) == Some(false)
-                && !self.summary.header.supersedes(mark.epoch())
+            contradicts_mark(self.raft.get_log(), &self.summary.header, self.summary.mark, mark)
         });
         let is_accepted = self.is_serving() && self.proposals.has_room() && !is_mark_missing;
         let shortcut = shortcut.filter(|_| matches!(command, SignerCommand::Sign { .. }));
@@ -200,28 +199,13 @@ impl Replica {
         let (key, log) = (&self.config.key_encryption_key, self.raft.get_log());
         let tagged_mark = details.as_ref().and_then(|details| details.tagged_mark);
         let checked = CheckedEvidence::new(&evidence, tagged_mark, mark_time_ms, key, log);
-        let ignored_mark =
-            checked.unauthenticated_mark.filter(|_| !self.trusts_unauthenticated_marks());
-        let relation = match evidence.mark {
-            Some(mark) if !self.summary.header.supersedes(mark.epoch()) => {
-                self.marks.classify(log, &mark)
-            }
-            _ => MarkLookupResult::Contained,
-        };
-        // Raising the signer's mark would erase the evidence that this history lacks it.
-        let is_mark_known =
-            matches!(relation, MarkLookupResult::Contained | MarkLookupResult::Unknown);
-        let has_missing_mark = ignored_mark.is_some() && relation == MarkLookupResult::Missing;
-        // A follower may merely lag behind a later mark.
-        let is_conflict =
-            has_missing_mark && (self.raft.is_leader() || evidence.mark <= self.summary.mark);
-        let readiness = match (self.get_readiness(), ignored_mark) {
-            (Readiness::Ready, Some(mark)) if is_conflict => describe_missing_mark(mark),
-            (Readiness::Ready, Some(_)) if relation == MarkLookupResult::Pending => {
-                Readiness::NotReady
-            }
-            (readiness, _) => readiness,
-        };
+        let is_ignored =
+            checked.unauthenticated_mark.is_some() && !self.trusts_unauthenticated_marks();
+        let history =
+            LocalHistory { marks: &mut self.marks, raft: &self.raft, header: &self.summary.header };
+        let compared =
+            ComparedSignerMark::new(history, self.summary.mark, evidence.mark, is_ignored);
+        let readiness = compared.restrict_readiness(self.get_readiness());
         let (is_ready, session_id) = (readiness == Readiness::Ready, evidence.session_id);
         let new_jobs = match &mut self.phase {
             Phase::Leading(leader) => {
@@ -240,7 +224,7 @@ impl Replica {
         };
         let revocations = self.get_logged_revocations().clone();
         let has_revocations = self.signers.has_revocations(to, &revocations);
-        let mark = self.summary.mark.filter(|_| is_ready && is_mark_known);
+        let mark = self.summary.mark.filter(|_| is_ready && compared.may_replace());
         let mark_tag = mark.map(|mark| self.config.key_encryption_key.compute_mark_tag(&mark));
         let cluster_version = self.summary.header.cluster_version;
         let challenge = self.peers.get_challenge().get_nonce();
@@ -267,7 +251,11 @@ impl Replica {
         let address = details.as_ref().and_then(|details| details.address);
         let connection = Connection {
             name: evidence.name,
-            instance: SignerInstance { session_id, address, has_missing_mark },
+            instance: SignerInstance {
+                session_id,
+                address,
+                has_missing_mark: compared.is_ignored_and_missing(),
+            },
             observed: if self.trusts_unauthenticated_marks() {
                 checked.reported
             } else {
@@ -278,8 +266,7 @@ impl Replica {
             tree_job_count: jobs.len() as u32,
             is_tree_builder: job_capacity > 0 || !jobs.is_empty(),
             release,
-            has_continuous_uptime: has_continuous_uptime.0
-                && (ignored_mark.is_none() || is_mark_known),
+            has_continuous_uptime: has_continuous_uptime.0 && compared.may_be_witness(),
             witness_response: match details.map(|details| details.echoed_challenge) {
                 Some(Some(nonce)) => WitnessResponse::Nonce(nonce),
                 Some(None) => WitnessResponse::Missing,
@@ -304,13 +291,4 @@ impl Replica {
         let mark_tag = Appended(Some(self.config.key_encryption_key.compute_mark_tag(&mark)));
         ReplicaMessage::Applied { sequence, mark, outcome, mark_tag }
     }
-}
-
-/// Such a mark seals the ledger only for its own signer, which keeps the mark as evidence.
-fn describe_missing_mark(mark: Mark) -> Readiness {
-    Readiness::Sealed(format!(
-        "the ledger lacks this signer's unauthenticated mark at {}; other signers may still serve, \
-         see \"A signer has a missing mark\" in docs/operating/recovery.md",
-        mark.position
-    ))
 }

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use leafsign_protocol::ConnectionId;
-use leafsign_protocol::operator::{RevokedCertificates, SignerInstance, SignerStatus};
+use leafsign_protocol::operator::{
+    OperatorError, RevokedCertificates, SignerInstance, SignerStatus,
+};
 
 use super::messages::ObservedMarks;
 use super::signer_evidence::CheckedEvidence;
@@ -124,13 +126,21 @@ impl Signers {
         })
     }
 
+    /// A missing unauthenticated mark seals nothing, since it may be invented. It may also be the only
+    /// evidence of a rollback, so the operator must stop its signer before asserting the opposite.
+    pub fn check_no_missing_mark(&self) -> Result<(), OperatorError> {
+        let mut signers = self.list_connected();
+        let Some(signer) = signers.find(|signer| signer.instance.has_missing_mark) else {
+            return Ok(());
+        };
+        Err(OperatorError::Refused(format!(
+            "the ledger lacks the unauthenticated mark of {}, so it may have been rolled back: see \
+             \"A signer has a missing mark\" in docs/operating/recovery.md",
+            signer.name.escape_debug()
+        )))
+    }
+
     pub fn remove_timed_out(&mut self, now: Duration) {
         self.connections.retain(|_, (heartbeat_time, _)| now < *heartbeat_time + NODE_TIMEOUT);
-    }
-}
-
-impl Connection {
-    pub fn get_observed_marks(&self) -> ObservedMarks {
-        self.observed
     }
 }

@@ -9,7 +9,6 @@ use leafsign_protocol::{Appended, Mark, Slot};
 
 use super::leader::ClusterView;
 use super::messages::{AnsweredMark, DiskReport, HeadReport, ObservedMarks, PeerStatus};
-use super::recovery::Diagnosis;
 use super::seal_cause::SealCause;
 use super::store_routing::find_later_owner;
 use super::{Action, Replica};
@@ -272,7 +271,7 @@ impl Replica {
     pub(super) fn list_current_heads(&self) -> impl Iterator<Item = Head> {
         let own_head = self.stores.get_head_access().find_head();
         let heads = self.peers.list_statuses(self.now.monotonic).filter_map(PeerStatus::find_head);
-        heads.chain(own_head).chain(self.stored_peer_heads.iter().copied())
+        heads.chain(own_head).chain(self.outage.get_stored_peer_heads().iter().copied())
     }
 
     pub(super) fn get_disk_report(&self) -> DiskReport {
@@ -321,7 +320,7 @@ impl Replica {
             digest: self.checkpoints.get_own_digest(),
             heard_count: round_trips.clone().count() as u8,
             round_trip_sum_us: round_trips.sum(),
-            seal_cause: self.seal_cause,
+            seal_cause: self.outage.get_own_seal_cause(),
             disk: self.get_disk_report(),
             head: Appended(Some(HeadReport {
                 access: self.stores.get_head_access(),
@@ -329,7 +328,7 @@ impl Replica {
                 set_number: self.stores.get_set_number(),
                 vote_floor: self.raft.get_vote_floor().map(|mark| mark.position),
                 can_write_records: self.stores.can_write_records(),
-                is_electable: self.diagnosis.get_latest() == Some(Diagnosis::Electable),
+                is_electable: self.outage.is_electable(),
                 is_confirmed: self.gate.is_confirmed(),
             })),
         }

@@ -2,11 +2,14 @@
 
 use leafsign_protocol::{Epoch, Slot, is_mutant};
 
+use super::head_conditions::{
+    can_spare_vote, has_later_stores, has_placed_head, is_claim_obsolete,
+};
 use super::messages::HeadAccess;
 use super::timers::Timer;
 use super::{Action, Replica, create_id};
 use crate::consensus::{Log, Permissions};
-use crate::reservations::{HeadEvent, StoreRecord, compute_store_id};
+use crate::reservations::{HeadEvent, StoreRecord};
 use crate::state::Seal;
 
 impl Replica {
@@ -27,12 +30,17 @@ impl Replica {
         let can_write_head = matches!(self.stores.get_head_access(), HeadAccess::Owned(_));
         self.raft.set_permissions(Permissions {
             can_write_head,
-            may_campaign: self.gate.may_campaign() && !self.is_sealed && !self.needs_migration(),
+            may_campaign: self.gate.may_campaign()
+                && !self.outage.is_sealed()
+                && !self.needs_migration(),
             may_share_appends: self.summary.header.has_version_5(),
         });
         self.route_head_event(event);
-        let campaign_time_ms = (!self.has_surviving_majority()).then_some(self.now.wall_time_ms);
-        self.raft.set_campaign_time(campaign_time_ms);
+        let (voter_slots, fresh_statuses) =
+            (self.get_voter_slots(), self.peers.list_fresh_statuses(now));
+        let knows_terms =
+            self.gate.has_surviving_majority(self.config.slot, voter_slots, fresh_statuses);
+        self.raft.set_campaign_time((!knows_terms).then_some(self.now.wall_time_ms));
         if let HeadAccess::Contested(head) = self.stores.get_head_access()
             && !self.raft.is_last_head(&head)
         {
@@ -70,14 +78,9 @@ impl Replica {
     /// Once this history has committed an entry well after the claim, a new head replaces it.
     pub(super) fn replace_fenced_head(&mut self) {
         let HeadAccess::Owned(head) = self.stores.get_head_access() else { return };
-        let (epoch, header) = (head.vote.term.epoch, &self.summary.header);
-        let margin_ms = self.config.timing.get_answer_margin_ms();
-        let is_claim_obsolete = self.peers.list_statuses(self.now.monotonic).any(|status| {
-            status.is_committing
-                && (header.epoch..epoch).contains(&status.vote.term.epoch)
-                && status.entry_time_ms > epoch.get_time_ms() + margin_ms
-        });
-        if is_claim_obsolete && head.is_claimed() {
+        let statuses = self.peers.list_statuses(self.now.monotonic);
+        if is_claim_obsolete(&head, self.summary.header.epoch, &self.config.timing, statuses) {
+            let epoch = head.vote.term.epoch;
             tracing::warn!(%epoch, "the epoch that claimed this replica's head did not start");
             let event = self.stores.abandon_head();
             self.route_head_event(event);
@@ -108,44 +111,25 @@ impl Replica {
         let own = self.get_peer_status();
         let statuses = self.peers.list_statuses(self.now.monotonic).chain([&own]);
         let layout = self.summary.placement.as_ref().and_then(|it| it.find_head_layout());
-        let settled = statuses.filter(|status| {
-            let url = layout.and_then(|layout| layout.find_head_url(status.disk.id.slot));
-            let is_placed = status.head.0.is_some_and(|head| {
-                // A replica that lags will still follow the placements in between.
-                head.set_number == self.stores.get_set_number()
-                    && url.is_none_or(|url| compute_store_id(url) == head.store_id)
-            });
-            // A restart prefers a new head to the old one only if the replica's own log has the promotion.
-            let is_promoted = status.find_owned_head().is_some_and(|head| {
-                self.summary.members.is_promoted(head.id) && status.members.is_promoted(head.id)
-            });
-            is_placed && is_promoted
-        });
-        settled.map(|status| status.disk.id.slot).collect()
+        let (set_number, members) = (self.stores.get_set_number(), &self.summary.members);
+        let placed = statuses.filter(|status| has_placed_head(status, layout, set_number, members));
+        placed.map(|status| status.disk.id.slot).collect()
     }
 
-    /// Returns whether this history has stopped, and a peer of its cluster has logged a later epoch
-    /// or has applied a later move. The stores that this history names may then be retired and offline.
+    /// Returns whether this history has stopped, and a peer shows that its stores may be retired.
     fn has_peer_with_later_stores(&self) -> bool {
-        let header = &self.summary.header;
         let set_number =
             self.summary.placement.as_ref().map_or(0, |placement| placement.set_number);
+        let mut statuses = self.peers.list_statuses(self.now.monotonic);
         !(self.raft.is_leader() || self.is_committing())
-            && self.peers.list_statuses(self.now.monotonic).any(|status| {
-                status.disk.origin == header.origin
-                    && (status.disk.last.is_some_and(|last| last.term.epoch > header.epoch)
-                        || status.head.0.is_some_and(|head| head.set_number > set_number))
-            })
+            && statuses.any(|status| has_later_stores(status, &self.summary.header, set_number))
     }
 
     /// Returns whether this replica's head must move, and the group can commit without it meanwhile.
-    /// One or two replicas never can, so they pause for the transfer.
     fn has_spare_vote(&self) -> bool {
-        let ready = self.peers.list_statuses(self.now.monotonic).filter(|status| status.is_ready);
-        let slots = self.get_voter_slots();
         self.stores.is_head_moving()
             && self.is_committing()
-            && (slots.len() <= 2 || slots.has_majority(ready.map(|status| status.disk.id.slot)))
+            && can_spare_vote(self.get_voter_slots(), self.peers.list_statuses(self.now.monotonic))
     }
 
     fn route_head_event(&mut self, event: Option<HeadEvent>) {

@@ -8,12 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_protocol::operator::{OperatorError, OperatorReply};
-use leafsign_protocol::{Ballot, Epoch, LogPosition, Mark, ReplicaId, ReplicaSet, Slot, is_mutant};
+use leafsign_protocol::{Epoch, LogPosition, ReplicaId, ReplicaSet, Slot, is_mutant};
 
 use super::claims::{Claim, ClaimProgress, ClaimedStores};
+use super::coordinator::VerifiedCoordinator;
 use super::diagnosis::find_loss;
 use super::fencing::{Fencing, check_named_stores, find_named_loss};
 use super::kept_history::{KeptHistory, count_stored_commits};
+use super::new_epoch::NewEpoch;
 use super::plan::{Plan, PlanInput, Recovery, RecoveryError, choose_epoch};
 use super::planner::plan_recovery;
 use super::report::{ClusterReport, NodeReport, StoresReport};
@@ -22,8 +24,8 @@ use crate::migration::fence::FenceReport;
 use crate::replica::io::Now;
 use crate::replica::marks::Marks;
 use crate::replica::seal_cause::{Loss, SealCause};
-use crate::reservations::{Head, ObjectAddress, Objects, StorePlacement, StoreRecord};
-use crate::state::{Decision, LedgerState};
+use crate::reservations::{Head, Objects, StorePlacement, StoreRecord};
+use crate::state::LedgerState;
 use crate::timing::{
     HEAD_IDLE_TIMEOUT, HEAD_READ_INTERVAL, NODE_TIMEOUT, OPERATOR_TIMEOUT, STEP_TIMEOUT,
 };
@@ -76,20 +78,6 @@ pub enum ColdStartEvent {
     /// Append the epoch's first entry, and send the reply once it serves.
     Start(Caller, OperatorReply, Box<NewEpoch>),
     Failed(ReplicaError),
-}
-
-#[derive(Clone, Debug)]
-pub struct NewEpoch {
-    pub vote: Ballot,
-    /// Of the leader's claimed head, unless its store fails.
-    pub head_address: Option<ObjectAddress>,
-    pub voters: Vec<ReplicaId>,
-    /// The replicas that answered when it was planned. They can be silent by the time it starts.
-    pub answering_slots: Vec<Slot>,
-    /// The last entry that it keeps.
-    pub previous: Option<Mark>,
-    pub version: u32,
-    pub decisions: Vec<Decision>,
 }
 
 #[derive(Clone, Debug)]
@@ -164,8 +152,9 @@ impl ColdStart {
         }
     }
 
-    pub fn get_lost_since(&self) -> Duration {
-        self.lost_since
+    /// Returns for how long a majority has answered while no group has committed.
+    pub fn get_outage_duration(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.lost_since)
     }
 
     pub fn has_attempt(&self) -> bool {
@@ -230,6 +219,7 @@ impl ColdStart {
     /// epoch, as the history of `replicas_epoch` has logged them.
     pub fn start_attempt(
         &mut self,
+        _coordinator: VerifiedCoordinator,
         started_at: Now,
         objects: &Objects,
         caller: Caller,

@@ -1,7 +1,5 @@
 //! Why replicas that hear each other elect no leader. A pure function of their reports.
 
-use std::mem::discriminant;
-
 use leafsign_protocol::{Epoch, ReplicaId, Slot};
 
 use super::report::{HeadsAssessment, NodeReport};
@@ -17,37 +15,6 @@ pub enum Diagnosis {
     /// A quorum needs a store that fails, or a replica that fell silent just now.
     Unavailable,
     Sealed(SealCause),
-}
-
-/// The latest diagnosis. A peer's status can be older than a commit or a vote that this replica knows
-/// of, so a seal rests only on statuses that were sent after its cause was first diagnosed.
-#[derive(Clone, Debug, Default)]
-pub struct DiagnosisTracker {
-    latest: Option<Diagnosis>,
-    /// The counter of this replica's first status report since `latest` has had its kind of cause.
-    first_counter: u64,
-}
-
-impl DiagnosisTracker {
-    pub fn get_latest(&self) -> Option<Diagnosis> {
-        self.latest
-    }
-
-    /// Returns the cause, and the counter of the report that each peer must have echoed.
-    pub fn find_seal(&self) -> Option<(SealCause, u64)> {
-        let Diagnosis::Sealed(cause) = self.latest? else { return None };
-        Some((cause, self.first_counter))
-    }
-
-    /// Only the kind of a cause counts, since its position can change with every status.
-    pub fn record_diagnosis(&mut self, diagnosis: Option<Diagnosis>, next_counter: u64) {
-        let find_kind = |tracker: &Self| tracker.find_seal().map(|(cause, _)| discriminant(&cause));
-        let earlier_kind = find_kind(self);
-        self.latest = diagnosis;
-        if find_kind(self) != earlier_kind {
-            self.first_counter = next_counter;
-        }
-    }
 }
 
 /// What one replica knows while no group commits.

@@ -1,13 +1,12 @@
 //! The cause that the operator is given for each state of the heads and the disks.
 
-use leafsign_protocol::operator::{NodeVersion, Role};
-use leafsign_protocol::{Appended, Ballot, Epoch, Mark, Slot, Term};
+use leafsign_protocol::{Ballot, Epoch, Mark, Slot, Term};
 
-use super::diagnosis::{Diagnosis, DiagnosisTracker, GroupView};
-use super::plan_tests::create_node_report;
+use super::diagnosis::{Diagnosis, GroupView};
 use super::report::NodeReport;
 use crate::consensus::{Entry, Log, Members};
-use crate::replica::messages::{DiskReport, HeadAccess, HeadReport, PeerStatus};
+use crate::replica::fixtures::{create_node_report, create_status};
+use crate::replica::messages::{HeadAccess, PeerStatus};
 use crate::replica::seal_cause::{Loss, SealCause};
 use crate::reservations::Head;
 use crate::state::{CLUSTER_VERSION, HEADS_VERSION, MIN_CLUSTER_VERSION};
@@ -68,38 +67,6 @@ impl Fixture {
 
     fn diagnose_owned(&self) -> Diagnosis {
         self.diagnose(&self.heads.map(HeadAccess::Owned))
-    }
-}
-
-fn create_status(disk: &DiskReport, access: HeadAccess) -> PeerStatus {
-    let head = HeadReport {
-        access,
-        store_id: 0,
-        set_number: 0,
-        vote_floor: None,
-        can_write_records: true,
-        is_electable: false,
-        is_confirmed: false,
-    };
-    PeerStatus {
-        version: NodeVersion { release: "1".into(), max_cluster_version: CLUSTER_VERSION },
-        role: Role::Follower,
-        vote: Ballot::default(),
-        members: Default::default(),
-        is_committing: false,
-        is_ready: false,
-        is_lagging: false,
-        is_disk_full: false,
-        applied: None,
-        entry_time_ms: 0,
-        last_refused_index: None,
-        refusal_hash: 0,
-        digest: None,
-        heard_count: 0,
-        round_trip_sum_us: 0,
-        seal_cause: None,
-        disk: disk.clone(),
-        head: Appended(Some(head)),
     }
 }
 
@@ -205,25 +172,5 @@ fn ignores_emptied_stores_that_a_later_history_has_left() {
         let accesses =
             [HeadAccess::Owned(fixture.heads[0]), HeadAccess::Missing, HeadAccess::Missing];
         assert_eq!(fixture.diagnose(&accesses), Diagnosis::Sealed(SealCause::RolledBack(loss)));
-    }
-}
-
-/// At the end of a store's outage, a commit can arrive before the statuses of the heads that hold it.
-#[test]
-fn reports_no_lost_heads_after_a_store_outage() {
-    let unconfirmed =
-        |slot| SealCause::Unconfirmed { restarted_slot: Slot(0), absent_slot: Slot(slot) };
-    let mut tracker = DiagnosisTracker::default();
-    for (next_counter, cause, expected_counter) in [
-        (1, Some(unconfirmed(1)), Some(1)),
-        (2, Some(unconfirmed(2)), Some(1)),
-        (3, Some(SealCause::StoresEmpty), Some(3)),
-        (4, Some(SealCause::StoresEmpty), Some(3)),
-        (5, None, None),
-        (6, Some(SealCause::StoresEmpty), Some(6)),
-    ] {
-        let diagnosis = cause.map_or(Diagnosis::Unavailable, Diagnosis::Sealed);
-        tracker.record_diagnosis(Some(diagnosis), next_counter);
-        assert_eq!(tracker.find_seal(), cause.zip(expected_counter));
     }
 }

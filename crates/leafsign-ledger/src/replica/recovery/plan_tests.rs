@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use leafsign_protocol::operator::{RestoreRequest, StoresAssertion};
-use leafsign_protocol::{Appended, Epoch, Mark, ReplicaId, Sectors, Slot};
+use leafsign_protocol::{Appended, Epoch, Mark, Sectors, Slot};
 
 use super::kept_history::KeptHistory;
 use super::plan::{Plan, PlanInput, Recovery, RecoveryError, choose_epoch};
 use super::planner::plan_recovery;
-use super::report::{ClusterReport, NodeReport, StoresReport};
-use crate::replica::messages::{DiskReport, ObservedMarks};
+use super::report::{ClusterReport, StoresReport};
+use crate::replica::fixtures::create_node_report;
 use crate::replica::seal_cause::{Loss, SealCause};
 use crate::reservations::{
     Head, RecordedKey, RecordedSectors, StoreMember, StoreMembership, StoreRecord,
@@ -18,43 +18,10 @@ use crate::state::tests::fixture::*;
 use crate::state::{
     CeilingId, Decision, EpochStart, PROVISIONAL_VERSION, Seal, SectorState, Verdict,
 };
-use crate::{KeyEncryptionKey, ReplicaConfig, Timing};
+use crate::{KeyEncryptionKey, ReplicaConfig};
 
 /// The default sectors of a key with 1,024 leaves. Generations 1 and 2 start at 896 and 960.
 const SECTORS: Sectors = Sectors { first_generation: 0, recovery_start: 896 };
-
-/// Returns the report of three intact disks, whose processes have all restarted.
-pub fn create_node_report(wall_time_ms: u64) -> NodeReport {
-    let create_disk_report = |slot| DiskReport {
-        id: ReplicaId { slot: Slot(slot), nonce: 0 },
-        origin: None,
-        last: None,
-        kept: None,
-        is_provisional: false,
-        is_quorum_eligible: true,
-        is_quarantined: false,
-        has_continuous_uptime: false,
-        seal: None,
-        observed: ObservedMarks::default(),
-    };
-    NodeReport {
-        slots: leafsign_protocol::SlotSet::from_count(3),
-        timing: Timing::default(),
-        slot: Slot(0),
-        wall_time_ms,
-        participants: (0..3).map(create_disk_report).collect(),
-        higher_replica: None,
-        forked_replicas: Vec::new(),
-        observed: ObservedMarks::default(),
-        has_continuous_uptime: false,
-        loss: None,
-        commit_count: 0,
-        highest_commit: None,
-        voters: None,
-        lost_marks: Vec::new(),
-        common_version: crate::state::CLUSTER_VERSION,
-    }
-}
 
 /// Returns a ledger at cluster version 5, whose key is in `state`.
 fn create_ledger(params: &str, state: SectorState) -> Fixture {
