@@ -1,21 +1,27 @@
 //! Carries out the replica's requests to the reservation stores.
+//!
+//! Encoding, hashing and decoding a record take a time that grows with the count of keys. So the requests
+//! for records run on a thread of their own, where they delay neither the replica nor its links.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use aws_lc_rs::hmac;
+use bytes::Bytes;
 use leafsign_store::{
-    ObjectName, ObjectOwner, ReservationStore, StoreError, StoreUrl, WriteOutcome,
+    ObjectName, ObjectOwner, ReservationStore, StoreError, StoreUrl, Versioned, WriteOutcome,
 };
-use tokio::runtime::Handle;
-use tokio::sync::OnceCell;
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{OnceCell, oneshot};
 use tokio::task::JoinSet;
 
 use super::inputs::InputSender;
+use super::workers::spawn_thread;
 use crate::replica::Input;
 use crate::reservations::{
-    Content, StoreOperation, StoreRequest, StoreResponse, StoreResult, compute_store_id,
-    compute_store_ids,
+    Content, StoreOperation, StoreRequest, StoreResponse, StoreResult, are_bytes_equal,
+    compute_store_id, compute_store_ids,
 };
 use crate::timing::STORE_TIMEOUT;
 use crate::{ReplicaConfig, ReplicaError};
@@ -28,12 +34,22 @@ pub struct StoreClients {
     duplicate_head_writes: bool,
     inputs: InputSender,
     runtime: Handle,
+    record_thread: RecordThread,
+}
+
+/// Dropping it ends the thread.
+struct RecordThread {
+    runtime: Handle,
+    _stop_sender: oneshot::Sender<()>,
 }
 
 struct Client {
     store: ReservationStore,
     /// Set once the store has shown that it refuses a write whose condition fails.
     conditions_check: OnceCell<()>,
+    record_key: hmac::Key,
+    /// The bytes of the record that was last read or written, whose content the replica knows.
+    known_record: Mutex<Bytes>,
 }
 
 /// Tells the objects of one store from those of any other.
@@ -61,6 +77,20 @@ impl StoreIdentity {
     }
 }
 
+impl RecordThread {
+    fn start() -> Self {
+        let runtime = Builder::new_current_thread().enable_all().build();
+        let runtime = runtime.expect("the runtime for the stores' records can be created");
+        let (handle, (stop_sender, stop_receiver)) = (runtime.handle().clone(), oneshot::channel());
+        spawn_thread("records".into(), move || {
+            _ = runtime.block_on(stop_receiver);
+            // A directory's blocking write may hang.
+            runtime.shutdown_background();
+        });
+        Self { runtime: handle, _stop_sender: stop_sender }
+    }
+}
+
 impl StoreClients {
     pub fn open(config: &ReplicaConfig, inputs: InputSender) -> Result<Self, ReplicaError> {
         let layout = config.get_store_layout();
@@ -71,6 +101,7 @@ impl StoreClients {
             duplicate_head_writes: config.duplicate_head_writes,
             inputs,
             runtime: Handle::current(),
+            record_thread: RecordThread::start(),
         };
         for url in &layout.record_urls {
             let result = clients.open_client(&url.as_str().into()).and_then(|client| {
@@ -92,7 +123,11 @@ impl StoreClients {
         let is_duplicated = self.duplicate_head_writes
             && matches!(request.address.name, ObjectName::Head(_))
             && matches!(request.operation, StoreOperation::Write { expected_version: Some(_), .. });
-        self.runtime.spawn(async move {
+        let runtime = match request.address.name {
+            ObjectName::Record => &self.record_thread.runtime,
+            ObjectName::Head(_) => &self.runtime,
+        };
+        runtime.spawn(async move {
             let sequence = request.sequence;
             let result = match client {
                 Ok(client) if is_duplicated => {
@@ -122,7 +157,12 @@ impl StoreClients {
         };
         let find_owner = move |name, bytes: &[u8]| identity.find_owner(name, bytes);
         let store = ReservationStore::open_with_identity(url, find_owner)?;
-        let client = Client { store, conditions_check: OnceCell::new() };
+        let client = Client {
+            store,
+            conditions_check: OnceCell::new(),
+            record_key: self.record_key.clone(),
+            known_record: Mutex::default(),
+        };
         Ok(self.clients.entry(url.clone()).or_insert(client.into()).clone())
     }
 }
@@ -158,17 +198,36 @@ impl Client {
         operation: StoreOperation,
     ) -> Result<StoreResult, StoreError> {
         Ok(match operation {
-            StoreOperation::Read => {
-                let object = self.store.read(name).await?;
-                StoreResult::Read(object.map(|object| (object.bytes, object.version)))
-            }
-            StoreOperation::Write { bytes, expected_version } => {
-                match self.store.write(name, bytes, expected_version.as_deref()).await? {
-                    WriteOutcome::Written { version } => StoreResult::Written { version },
+            StoreOperation::Read => match self.store.read(name).await? {
+                Some(Versioned { bytes, version })
+                    if self.replace_known_record(name, &bytes)
+                        && let Content::Record(record) =
+                            Content::decode(name, &bytes, &self.record_key) =>
+                {
+                    StoreResult::DecodedRead((bytes, version), record)
+                }
+                object => StoreResult::Read(object.map(|object| (object.bytes, object.version))),
+            },
+            StoreOperation::Write { object, expected_version } => {
+                let bytes = object.get_bytes();
+                match self.store.write(name, bytes.clone(), expected_version.as_deref()).await? {
+                    WriteOutcome::Written { version } => {
+                        self.replace_known_record(name, bytes);
+                        StoreResult::Written { version }
+                    }
                     WriteOutcome::Conflict => StoreResult::Conflict,
                 }
             }
         })
+    }
+
+    /// Returns whether `name` is the record, and `bytes` differ from the known ones.
+    fn replace_known_record(&self, name: ObjectName, bytes: &Bytes) -> bool {
+        name == ObjectName::Record
+            && !are_bytes_equal(
+                &std::mem::replace(&mut *self.known_record.lock(), bytes.clone()),
+                bytes,
+            )
     }
 }
 
@@ -200,6 +259,46 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+    use crate::reservations::{ObjectAddress, Objects, StoreMembership, StoreRecord};
+
+    /// Returns the result of the one pending request of `objects`, which get it too.
+    async fn run_pending_request(client: &Client, objects: &mut Objects) -> StoreResult {
+        let [request] = objects.take_requests().try_into().unwrap();
+        let (sequence, result) = (request.sequence, client.run_request(request).await);
+        objects.handle_response(Duration::ZERO, StoreResponse { sequence, result: result.clone() });
+        result.unwrap()
+    }
+
+    #[tokio::test]
+    async fn client_decodes_only_the_records_that_its_replica_does_not_know() {
+        let directory = tempfile::tempdir().unwrap();
+        let url = StoreUrl::from_directory(directory.path()).unwrap().to_string();
+        let address = ObjectAddress { name: ObjectName::Record, url: url.as_str().into() };
+        let key = hmac::Key::new(hmac::HMAC_SHA256, b"key");
+        let [mut writer, mut reader] = [(); 2].map(|()| {
+            let store = ReservationStore::open(&url).unwrap();
+            let (conditions_check, known_record) = Default::default();
+            let client = Client { store, conditions_check, record_key: key.clone(), known_record };
+            (client, Objects::new(key.clone()))
+        });
+        let is_read_decoded = async |(client, objects): &mut (Client, Objects)| {
+            objects.refresh_object(Duration::ZERO, &address, 0, Duration::ZERO);
+            matches!(run_pending_request(client, objects).await, StoreResult::DecodedRead(..))
+        };
+        assert!(!is_read_decoded(&mut writer).await);
+        let membership = StoreMembership::from_set_number(1, std::slice::from_ref(&url));
+        for nonce in [1, 2] {
+            let record =
+                StoreRecord { nonce, ..StoreRecord::default() }.with_membership(&membership);
+            assert!(writer.1.write_record(Duration::ZERO, &address, record.clone()));
+            run_pending_request(&writer.0, &mut writer.1).await;
+            assert!(!is_read_decoded(&mut writer).await);
+            for expected in [true, false] {
+                assert_eq!(is_read_decoded(&mut reader).await, expected);
+                assert!(reader.1.list_records().eq([&record]));
+            }
+        }
+    }
 
     /// `results` take 1 and 2 s. Returns whether the write succeeds, and after how many seconds.
     async fn run_race([first, second]: [Result<StoreResult, String>; 2]) -> (bool, u64) {

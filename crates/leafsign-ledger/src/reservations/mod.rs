@@ -31,6 +31,7 @@ mod record;
 mod record_set;
 mod record_write;
 mod recorded_controls;
+mod recorded_keys;
 mod replica_layout;
 mod seal;
 mod seal_write;
@@ -55,18 +56,17 @@ pub use self::membership::{
 };
 pub use self::objects::{
     Content, Object, ObjectAddress, Objects, StoreOperation, StoreRequest, StoreResponse,
-    StoreResult,
+    StoreResult, WrittenObject, are_bytes_equal,
 };
 pub use self::placement::{
     MAX_STORE_COUNT, MoveStep, StoreChange, StoreCommandState, StoreLayout, StoreMove,
     StorePlacement, Version4Placement, resolve_url,
 };
-pub use self::record::{
-    RecordFormat, RecordedKey, RecordedMark, RecordedSectors, RecordedTerm, StoreRecord,
-};
+pub use self::record::{RecordFormat, RecordedMark, RecordedTerm, StoreRecord};
 pub use self::record_set::{RecordSet, RecordState};
 pub use self::record_write::RecordWrite;
 pub use self::recorded_controls::{RecordedControls, Revision};
+pub use self::recorded_keys::{RecordedKey, RecordedKeys, RecordedSectors};
 pub use self::seal::Seal;
 pub use self::seal_write::SealWrite;
 pub use self::store_id::{compute_store_id, compute_store_ids};

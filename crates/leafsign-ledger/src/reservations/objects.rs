@@ -5,7 +5,7 @@
 //! [`Objects::get_next_sequence`] at that event.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use aws_lc_rs::hmac;
@@ -48,9 +48,17 @@ pub enum StoreOperation {
     Read,
     /// Writes only if the object has `expected_version`, or if it is absent and that is `None`.
     Write {
-        bytes: Bytes,
+        object: Arc<WrittenObject>,
         expected_version: Option<String>,
     },
+}
+
+/// What a write stores. The driver encodes it, since a record of 100,000 keys takes milliseconds.
+#[derive(Debug)]
+pub struct WrittenObject {
+    content: Content,
+    key: Arc<hmac::Key>,
+    bytes: OnceLock<Bytes>,
 }
 
 #[derive(Clone, Debug)]
@@ -64,6 +72,8 @@ pub struct StoreResponse {
 pub enum StoreResult {
     /// The object's bytes and version, unless it is absent.
     Read(Option<(Bytes, String)>),
+    /// Like [`Self::Read`], with the record that the driver has decoded from those bytes.
+    DecodedRead((Bytes, String), Arc<StoreRecord>),
     Written {
         version: String,
     },
@@ -84,7 +94,7 @@ pub enum Content {
 
 #[derive(Clone, Debug)]
 pub struct Objects {
-    key: hmac::Key,
+    key: Arc<hmac::Key>,
     objects: BTreeMap<ObjectAddress, Object>,
     next_sequence: u64,
     requests: Vec<StoreRequest>,
@@ -122,7 +132,7 @@ struct Observation {
 #[derive(Clone, Debug)]
 struct Operation {
     sequence: u64,
-    written: Option<(Content, Bytes)>,
+    written: Option<Arc<WrittenObject>>,
     /// Whether its duration measures the store, and includes no pause of this process.
     is_sampled: bool,
     reopens_store: bool,
@@ -172,9 +182,28 @@ impl Content {
     }
 }
 
+impl WrittenObject {
+    /// Only the first call encodes the object.
+    pub fn get_bytes(&self) -> &Bytes {
+        self.bytes.get_or_init(|| match &self.content {
+            Content::Head(head) => head.encode(&self.key),
+            Content::Redirect(redirect) => redirect.encode(&self.key),
+            Content::Record(record) => record.encode(&self.key),
+            content @ (Content::Missing | Content::Foreign(_)) => {
+                unreachable!("no write stores {content:?}")
+            }
+        })
+    }
+}
+
+/// Compares the addresses first, since a store returns its cached copy of an unchanged object.
+pub fn are_bytes_equal(left: &[u8], right: &[u8]) -> bool {
+    std::ptr::eq(left, right) || left == right
+}
+
 impl Objects {
     pub fn new(key: hmac::Key) -> Self {
-        Self { key, objects: BTreeMap::new(), next_sequence: 1, requests: Vec::new() }
+        Self { key: key.into(), objects: BTreeMap::new(), next_sequence: 1, requests: Vec::new() }
     }
 
     pub fn get_next_sequence(&self) -> u64 {
@@ -216,7 +245,7 @@ impl Objects {
             && object.failure.as_ref().is_none_or(|failure| failure.is_write)
             && now < object.started_at.saturating_add(max_age);
         if !is_current && object.can_start(now) {
-            self.start_operation(now, address, StoreOperation::Read, None, false);
+            self.start_operation(now, address, StoreOperation::Read, false);
         }
         &self.objects[address]
     }
@@ -232,14 +261,14 @@ impl Objects {
         let object = self.objects.entry(address.clone()).or_default();
         let is_confirmed = object.reopened_at >= Some(min_time);
         if !is_confirmed && object.can_start(now) {
-            self.start_operation(now, address, StoreOperation::Read, None, true);
+            self.start_operation(now, address, StoreOperation::Read, true);
         }
         is_confirmed
     }
 
     /// Starts to replace the observed content with `head`, and returns whether it could.
     pub fn write_head(&mut self, now: Duration, address: &ObjectAddress, head: Head) -> bool {
-        self.write_object(now, address, |key| (head.encode(key), Content::Head(head)))
+        self.write_object(now, address, Content::Head(head))
     }
 
     /// Starts to replace the observed content with `redirect`, and returns whether it could.
@@ -249,8 +278,7 @@ impl Objects {
         address: &ObjectAddress,
         redirect: HeadRedirect,
     ) -> bool {
-        let encode = |key: &hmac::Key| (redirect.encode(key), Content::Redirect(redirect.into()));
-        self.write_object(now, address, encode)
+        self.write_object(now, address, Content::Redirect(redirect.into()))
     }
 
     /// Starts to replace the observed content with `record`, and returns whether it could.
@@ -260,7 +288,7 @@ impl Objects {
         address: &ObjectAddress,
         record: StoreRecord,
     ) -> bool {
-        self.write_object(now, address, |key| (record.encode(key), Content::Record(record.into())))
+        self.write_object(now, address, Content::Record(record.into()))
     }
 
     pub fn take_requests(&mut self) -> Vec<StoreRequest> {
@@ -306,27 +334,27 @@ impl Objects {
                 });
                 return;
             }
-            (Ok(StoreResult::Written { version }), Some((content, bytes))) => {
+            (Ok(StoreResult::Written { version }), Some(written)) => {
                 object.failure = None;
-                (content, bytes, Some(version))
+                (written.content.clone(), written.get_bytes().clone(), Some(version))
             }
             (Ok(StoreResult::Read(None)), _) => (Content::Missing, Bytes::new(), None),
             (Ok(StoreResult::Read(Some((bytes, version)))), _) => {
-                let content = match &object.observation {
-                    Some(known) if known.version.is_some() && known.bytes == bytes => {
-                        known.content.clone()
+                let content = object.find_content_of(&bytes).unwrap_or_else(|| {
+                    let content = Content::decode(address.name, &bytes, &self.key);
+                    let is_copy = |(_, store_id)| store_id != compute_store_id(&address.url);
+                    match content.find_head_owner().is_some_and(is_copy) {
+                        true => Content::Missing,
+                        false => content,
                     }
-                    _ => {
-                        let content = Content::decode(address.name, &bytes, &self.key);
-                        let is_copy = |(_, store_id)| store_id != compute_store_id(&address.url);
-                        match content.find_head_owner().is_some_and(is_copy) {
-                            true => Content::Missing,
-                            false => content,
-                        }
-                    }
-                };
+                });
                 (content, bytes, Some(version))
             }
+            (Ok(StoreResult::DecodedRead((bytes, version), record)), _) => (
+                object.find_content_of(&bytes).unwrap_or(Content::Record(record)),
+                bytes,
+                Some(version),
+            ),
             (Ok(StoreResult::Written { .. } | StoreResult::Conflict), _) => return,
         };
         if reopens_store {
@@ -342,7 +370,8 @@ impl Objects {
                 object.fastest_read = Some((fastest.min(duration), count.saturating_add(1)));
             }
         }
-        let unchanged = object.observation.as_ref().filter(|known| known.bytes == bytes);
+        let unchanged =
+            object.observation.as_ref().filter(|known| are_bytes_equal(&known.bytes, &bytes));
         // A store that answers reads may still refuse writes.
         object.failure.take_if(|failure| {
             !failure.is_write || unchanged.is_none() || now > failure.failed_at + STORE_TIMEOUT
@@ -353,20 +382,16 @@ impl Objects {
         object.needs_read = false;
     }
 
-    fn write_object(
-        &mut self,
-        now: Duration,
-        address: &ObjectAddress,
-        encode: impl FnOnce(&hmac::Key) -> (Bytes, Content),
-    ) -> bool {
+    fn write_object(&mut self, now: Duration, address: &ObjectAddress, content: Content) -> bool {
         let object = self.objects.get(address).filter(|object| object.can_write(now));
         let Some(observation) = object.and_then(|object| object.observation.as_ref()) else {
             return false;
         };
-        let (bytes, content) = encode(&self.key);
-        let expected_version = observation.version.clone();
-        let operation = StoreOperation::Write { bytes: bytes.clone(), expected_version };
-        self.start_operation(now, address, operation, Some((content, bytes)), false);
+        let object =
+            Arc::new(WrittenObject { content, key: self.key.clone(), bytes: OnceLock::new() });
+        let operation =
+            StoreOperation::Write { object, expected_version: observation.version.clone() };
+        self.start_operation(now, address, operation, false);
         true
     }
 
@@ -375,9 +400,12 @@ impl Objects {
         now: Duration,
         address: &ObjectAddress,
         operation: StoreOperation,
-        written: Option<(Content, Bytes)>,
         reopens_store: bool,
     ) {
+        let written = match &operation {
+            StoreOperation::Read => None,
+            StoreOperation::Write { object, .. } => Some(object.clone()),
+        };
         let object = self.objects.get_mut(address).expect("the object was refreshed");
         let timeout = (TIMEOUT_FACTOR * object.durations[usize::from(written.is_some())])
             .clamp(MIN_STORE_TIMEOUT, STORE_TIMEOUT);
@@ -463,6 +491,12 @@ impl Object {
 
     pub fn can_write(&self, now: Duration) -> bool {
         self.can_start(now) && self.find_content_since(0).is_some()
+    }
+
+    /// Returns the last observed content, if that was an object with `bytes`.
+    fn find_content_of(&self, bytes: &[u8]) -> Option<Content> {
+        let known = self.observation.as_ref().filter(|known| known.version.is_some())?;
+        are_bytes_equal(&known.bytes, bytes).then(|| known.content.clone())
     }
 
     /// The first failure is retried at once, since its connection is replaced.

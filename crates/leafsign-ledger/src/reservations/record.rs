@@ -10,17 +10,16 @@ use std::sync::Arc;
 
 use aws_lc_rs::hmac;
 use bytes::Bytes;
-use compact_str::CompactString;
-use leafsign_protocol::{Ballot, Epoch, Mark, ReplicaSet, Sectors, SlotSet, decode, encode};
+use leafsign_protocol::{Ballot, Epoch, Mark, ReplicaSet, SlotSet, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::ceiling_id::{CeilingId, SeedId};
+use super::ceiling_id::CeilingId;
 use super::envelope::{
     FormatError, TAG_BYTES, append_tag, split_version, start_object, verify_tag,
 };
 use super::lineage::Format2Fields;
 use super::membership::{MembershipRevision, StoreMembership, list_member_urls, list_store_ids};
-use super::recorded_controls::RecordedControls;
+use super::recorded_keys::{RecordedKey, RecordedKeys};
 
 const HEADER_BYTES: usize = 640;
 
@@ -50,9 +49,8 @@ pub struct StoreRecord {
     pub lost_epoch: Option<Epoch>,
     #[serde(skip)]
     pub format: RecordFormat,
-    /// Sorted by ID.
     #[serde(skip)]
-    pub keys: Vec<RecordedKey>,
+    pub keys: RecordedKeys,
     /// See [`MembershipRevision::set_number`]. Without a membership, a record with a lower number counts as empty.
     #[serde(skip)]
     pub set_number: u64,
@@ -93,29 +91,6 @@ pub enum RecordFormat {
     V3,
 }
 
-#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
-pub struct RecordedKey {
-    pub id: CeilingId,
-    /// No history of the record's generation leases a leaf at or above it (S1).
-    pub ceiling: u64,
-    /// Empty if it is unknown.
-    pub name: CompactString,
-    pub seed_id: Option<SeedId>,
-    pub sectors: Option<RecordedSectors>,
-    /// Only format 3 has them.
-    pub controls: Option<Box<RecordedControls>>,
-}
-
-/// A key's sectors, and the epoch that wrote them.
-///
-/// Two epochs can place different sectors for a key from before the sectors. Each restore adopts
-/// those of the highest epoch, so the first that a majority of the records holds are final.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
-pub struct RecordedSectors {
-    pub epoch: Epoch,
-    pub sectors: Sectors,
-}
-
 /// A committed entry, with the ledger's clocks after it.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub struct RecordedMark {
@@ -151,25 +126,9 @@ impl RecordFormat {
     }
 }
 
-impl RecordedKey {
-    pub fn from_public_key(public_key: &[u8], ceiling: u64) -> Self {
-        let seed_id = SeedId::from_public_key(public_key);
-        Self { seed_id, ..Self::from_ceiling(CeilingId::from_public_key(public_key), ceiling) }
-    }
-
-    pub fn from_ceiling(id: CeilingId, ceiling: u64) -> Self {
-        Self { id, ceiling, name: "".into(), seed_id: None, sectors: None, controls: None }
-    }
-
-    /// Returns the name by which an operator refers to the key.
-    pub fn format_name(&self) -> String {
-        if self.name.is_empty() { hex::encode(self.id.0) } else { self.name.to_string() }
-    }
-}
-
 impl StoreRecord {
     pub fn find_key(&self, id: CeilingId) -> Option<&RecordedKey> {
-        Some(&self.keys[self.keys.binary_search_by_key(&id, |key| key.id).ok()?])
+        self.keys.find_key(id)
     }
 
     pub fn find_ceiling(&self, id: CeilingId) -> Option<u64> {
@@ -283,37 +242,15 @@ impl StoreRecord {
     /// Raises each ceiling to at least that in `keys`, keeps the sectors of the highest epoch, the strictest
     /// controls and all other keys, and returns whether that changed the record's bytes.
     pub fn merge_keys(&mut self, keys: impl IntoIterator<Item = RecordedKey>) -> bool {
-        let (key_count, mut is_changed) = (self.keys.len(), false);
-        self.keys.extend(keys);
-        // The sort is stable, and merges two sorted runs in linear time.
-        self.keys.sort_by_key(|key| key.id);
-        self.keys.dedup_by(|added, kept| {
-            if added.id != kept.id {
-                return false;
-            }
-            is_changed |= added.ceiling > kept.ceiling;
-            kept.ceiling = kept.ceiling.max(added.ceiling);
-            if kept.name.is_empty() && !added.name.is_empty() {
-                is_changed |= self.format != RecordFormat::V1;
-                kept.name = std::mem::take(&mut added.name);
-            }
-            if kept.seed_id.is_none() && added.seed_id.is_some() {
-                is_changed |= self.format != RecordFormat::V1;
-                kept.seed_id = added.seed_id;
-            }
-            if added.sectors.map(|it| it.epoch) > kept.sectors.map(|it| it.epoch) {
-                is_changed |= self.format == RecordFormat::V3;
-                kept.sectors = added.sectors;
-            }
-            if let Some(added) = &added.controls {
-                let controls = kept.controls.get_or_insert_default();
-                let merged = controls.merge(**added);
-                is_changed |= merged != **controls && self.format == RecordFormat::V3;
-                **controls = merged;
-            }
-            true
-        });
-        is_changed || self.keys.len() > key_count
+        self.merge_key_chunks(&keys.into_iter().collect())
+    }
+
+    /// Like [`Self::merge_keys`]. It skips the chunks that this record shares with `keys`.
+    pub(super) fn merge_key_chunks(&mut self, keys: &RecordedKeys) -> bool {
+        let changes = self.keys.merge_keys(keys);
+        changes.has_ceilings
+            || (changes.has_names_or_seeds && self.format != RecordFormat::V1)
+            || (changes.has_sectors_or_controls && self.format == RecordFormat::V3)
     }
 
     pub(super) fn encode(&self, key: &hmac::Key) -> Bytes {

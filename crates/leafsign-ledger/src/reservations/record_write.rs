@@ -73,7 +73,7 @@ impl RecordWrite {
     fn create_record(&self, unfilled: &StoreRecord, objects: &Objects) -> StoreRecord {
         let StoreRecord { store_id, nonce, .. } = *unfilled;
         let mut record = StoreRecord { store_id, nonce, ..self.value.clone() };
-        record.merge_keys(unfilled.keys.iter().cloned());
+        record.merge_key_chunks(&unfilled.keys);
         for (store_id, object) in self.set.list_objects(objects) {
             if let RecordState::Valid(stored) =
                 self.set.classify_record(store_id, object.get_content(), Some(record.origin))
@@ -81,7 +81,7 @@ impl RecordWrite {
                 record.format = stored.format.raise_to(&record.format);
                 record.lost_mark = record.lost_mark.max(stored.lost_mark);
                 record.keep_later_replicas(stored);
-                record.merge_keys(stored.keys.iter().cloned());
+                record.merge_key_chunks(&stored.keys);
             }
         }
         record.with_membership(self.set.get_membership())
@@ -129,7 +129,7 @@ impl RecordWrite {
         let mut record = record.with_membership(membership);
         record.keep_later_replicas(stored);
         let has_new_header = record != **stored;
-        match record.merge_keys(value.keys.iter().cloned()) || has_new_header {
+        match record.merge_key_chunks(&value.keys) || has_new_header {
             true => Comparison::Behind(Box::new(record)),
             false => Comparison::Held { nonce: stored.nonce },
         }

@@ -96,7 +96,8 @@ impl Store {
             StoreOperation::Write { .. } if refuses_write => {
                 return Err("the store refuses writes".into());
             }
-            StoreOperation::Write { bytes, expected_version } if expected_version == version => {
+            StoreOperation::Write { object, expected_version } if expected_version == version => {
+                let bytes = object.get_bytes().clone();
                 let version = compute_content_etag(&bytes);
                 self.objects.insert(name, bytes);
                 StoreResult::Written { version }

@@ -54,8 +54,9 @@ impl ResponseLog {
     ) -> Option<Response> {
         let result = self.retransmissions.remove(&connection)?.ok()?;
         let is_accepted = match (operation, &result) {
-            (StoreOperation::Write { bytes, .. }, StoreResult::Written { version }) => {
-                *version == compute_content_etag(bytes) || is_mutant!(AcceptsAnyWriteResponse)
+            (StoreOperation::Write { object, .. }, StoreResult::Written { version }) => {
+                *version == compute_content_etag(object.get_bytes())
+                    || is_mutant!(AcceptsAnyWriteResponse)
             }
             (StoreOperation::Write { .. }, StoreResult::Conflict)
             | (StoreOperation::Read, StoreResult::Read(_)) => true,

@@ -43,7 +43,9 @@ impl Harness {
                 store_id,
                 store_ids: [store_id].into(),
                 owner: ORIGIN,
-                keys: vec![RecordedKey::from_ceiling(CeilingId::from_public_key(b"key"), 7)],
+                keys: [RecordedKey::from_ceiling(CeilingId::from_public_key(b"key"), 7)]
+                    .into_iter()
+                    .collect(),
                 head_urls: vec![head_url.into()],
                 format: RecordFormat::from_cluster_version(3),
                 ..StoreRecord::default()

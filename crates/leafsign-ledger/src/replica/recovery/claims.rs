@@ -262,7 +262,7 @@ impl ClaimedStores {
                 };
                 record.lost_mark = record.lost_mark.max(stored.find_lost_mark(value.lost_epoch));
                 record.keep_later_replicas(&stored);
-                record.merge_keys(stored.keys);
+                record.merge_keys(stored.keys.iter().cloned());
                 objects.write_record(now, address, record.with_membership(&claim.membership));
                 self.replaced.insert(store_id, content);
             }
@@ -456,7 +456,7 @@ fn extract_evidence(content: &Content, value: &StoreRecord) -> StoreRecord {
         _ => return StoreRecord::default(),
     };
     let (mut keys, generation) = (stored.keys.clone(), value.owner.get_generation());
-    for key in &mut keys {
+    for key in keys.iter_mut() {
         key.sectors.take_if(|recorded| recorded.epoch.get_generation() < generation);
     }
     StoreRecord {

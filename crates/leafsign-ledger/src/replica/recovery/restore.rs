@@ -54,7 +54,7 @@ impl LeafLimits {
         let mut record = collect_keys(input, &stores.records);
         let membership = stores.membership.clone().expect("a quorum of the records is valid");
         // Sectors that an earlier generation wrote may never have been accepted.
-        for key in &mut record.keys {
+        for key in record.keys.iter_mut() {
             key.sectors.take_if(|recorded| recorded.epoch.get_generation() < generation);
         }
         Self {

@@ -6,9 +6,11 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use leafsign_protocol::{Appended, DecodeError, Epoch, decode, encode};
 
-use super::{RecordFormat, RecordedKey, StoreRecord};
+use super::{RecordFormat, StoreRecord};
 use crate::reservations::membership::list_store_ids;
-use crate::reservations::{CeilingId, Format2Fields, Lineage, SeedId, StoreMembership};
+use crate::reservations::{
+    CeilingId, Format2Fields, Lineage, RecordedKey, SeedId, StoreMembership,
+};
 
 /// What release 0.3.0 writes: the keys, `set_number`, `successor_urls`, `resumed_epoch` and `head_urls`.
 type Format2Body =

@@ -45,14 +45,14 @@ fn create_record() -> StoreRecord {
         pending_restore: Some(MAX_EPOCH),
         lost_epoch: Some(MAX_EPOCH),
         format: RecordFormat::V3,
-        keys: vec![RecordedKey {
+        keys: RecordedKeys::from_iter([RecordedKey {
             id: CeilingId([1; 7]),
             ceiling: 7,
             name: "firmware".into(),
             seed_id: Some(SeedId([2; 8])),
             sectors: Some(create_sectors(MAX_EPOCH, 896)),
             controls: Some(Box::new(RecordedControls { is_retired: true, ..Default::default() })),
-        }],
+        }]),
         nonce: u64::MAX,
         resumed_epoch: Some(ORIGIN),
         head_urls: vec!["s3://bucket/earlier".into()],
@@ -161,7 +161,14 @@ fn merges_keys_by_their_highest_ceiling_and_keeps_names() {
     assert!(record.merge_keys([create_key(1, 0, "a")]));
     assert!(record.merge_keys([create_key(3, 6, "")]));
     assert!(record.merge_keys([create_key(2, 0, "b")]));
-    assert_eq!(record.keys, [create_key(1, 9, "a"), create_key(2, 0, "b"), create_key(3, 6, "c")]);
+    assert_eq!(
+        record.keys,
+        RecordedKeys::from_iter([
+            create_key(1, 9, "a"),
+            create_key(2, 0, "b"),
+            create_key(3, 6, "c")
+        ])
+    );
 }
 
 #[test]
@@ -174,9 +181,9 @@ fn keeps_the_sectors_of_the_highest_epoch() {
     assert!(record.merge_keys([create_key(2, 900)]));
     assert!(!record.merge_keys([create_key(1, 1000), create_key(1, 800)]));
     assert!(!record.merge_keys([RecordedKey::from_ceiling(CeilingId([1; 7]), 0)]));
-    assert_eq!(record.keys, [create_key(2, 900)]);
+    assert_eq!(record.keys, RecordedKeys::from_iter([create_key(2, 900)]));
     assert!(record.merge_keys([create_key(3, 850)]));
-    assert_eq!(record.keys, [create_key(3, 850)]);
+    assert_eq!(record.keys, RecordedKeys::from_iter([create_key(3, 850)]));
 }
 
 #[test]
@@ -195,7 +202,7 @@ fn never_lowers_the_controls_of_a_key() {
     assert!(record.merge_keys([create_key(2, 10, true)]));
     assert!(!record.merge_keys([create_key(1, 9, false)]));
     assert!(record.merge_keys([create_key(0, 11, false)]));
-    assert_eq!(record.keys, [create_key(2, 11, true)]);
+    assert_eq!(record.keys, RecordedKeys::from_iter([create_key(2, 11, true)]));
 }
 
 #[test]

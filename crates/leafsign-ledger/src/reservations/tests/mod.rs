@@ -48,9 +48,10 @@ impl MemoryStores {
         let stored = self.0.get(&request.address).map(|bytes| (bytes.clone(), hex::encode(bytes)));
         let result = match &request.operation {
             StoreOperation::Read => StoreResult::Read(stored),
-            StoreOperation::Write { bytes, expected_version }
+            StoreOperation::Write { object, expected_version }
                 if *expected_version == stored.map(|(_, version)| version) =>
             {
+                let bytes = object.get_bytes();
                 self.0.insert(request.address.clone(), bytes.clone());
                 StoreResult::Written { version: hex::encode(bytes) }
             }

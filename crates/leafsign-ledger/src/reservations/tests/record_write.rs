@@ -15,8 +15,10 @@ struct Fixture {
 }
 
 fn create_record(ceiling: u64) -> StoreRecord {
-    let keys =
-        vec![RecordedKey { name: "key".into(), ..RecordedKey::from_ceiling(KEY_ID, ceiling) }];
+    let keys = RecordedKeys::from_iter([RecordedKey {
+        name: "key".into(),
+        ..RecordedKey::from_ceiling(KEY_ID, ceiling)
+    }]);
     let record = StoreRecord { origin: ORIGIN, owner: OWNER, keys, ..StoreRecord::default() };
     record.with_membership(&create_membership("abc", REVISION))
 }
@@ -198,7 +200,7 @@ fn keeps_the_ceilings_of_a_member_that_has_missed_the_upgrade_and_a_change() {
 /// Store `c` was emptied, and is enrolled again.
 #[test]
 fn joint_write_needs_a_majority_of_each_set_and_fills_the_enrolled_store() {
-    let enrolled = StoreRecord { nonce: 9, keys: Vec::new(), ..create_record(0) };
+    let enrolled = StoreRecord { nonce: 9, keys: RecordedKeys::default(), ..create_record(0) };
     let mut fixture =
         Fixture::new([Some(create_record(30)), Some(create_record(10)), Some(enrolled)]);
     let mut joint = create_membership("abc", MembershipRevision { set_number: 2, ..REVISION });
