@@ -162,8 +162,20 @@ impl<N: AsRef<str>, V: AsRef<str>> FromIterator<(N, V)> for Attributes {
 
 impl Serialize for Attributes {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let texts = self.list_pairs().map(|(name, value)| [name, value].map(convert_to_text));
-        serializer.collect_map(texts.map(|[name, value]| (name, value)))
+        if serializer.is_human_readable() {
+            let texts = self.list_pairs().map(|(name, value)| [name, value].map(convert_to_text));
+            return serializer.collect_map(texts.map(|[name, value]| (name, value)));
+        }
+        // Postcard encodes bytes as it does a text, which saves the check of each text.
+        serializer.collect_map(self.list_pairs().map(|(name, value)| (Raw(name), Raw(value))))
+    }
+}
+
+struct Raw<'a>(&'a [u8]);
+
+impl Serialize for Raw<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
     }
 }
 

@@ -13,7 +13,7 @@ use super::requests::{
 };
 use super::{Action, Replica};
 use crate::state::{Answer, Origin, Reply};
-use crate::work::{Snapshot, Waiter};
+use crate::work::{Snapshot, Waiter, convert_to_wire_version_5};
 
 impl Replica {
     /// `mark` is the entry that the request relies on, if that may be later than the applied one.
@@ -86,7 +86,8 @@ impl Replica {
                     proposer => return self.decline_proposal(proposer, actions),
                 };
                 self.defer_unverified_requests(waiter, &mut reply);
-                match match_reply(command, reply, snapshot, copy_count > 1) {
+                let key = &self.config.key_encryption_key;
+                match match_reply(command, reply, snapshot, key, copy_count > 1) {
                     Some(content) => Recipient::Signer(waiter, content),
                     None => return self.decline_submission(waiter, actions),
                 }
@@ -187,8 +188,10 @@ impl Replica {
         mut content: Content,
         actions: &mut Vec<Action>,
     ) {
-        if self.signers.has_wire_version_5(waiter.connection) {
-            content.convert_to_wire_version_5();
+        if let Content::Outcome(outcome) = &mut content
+            && self.signers.has_wire_version_5(waiter.connection)
+        {
+            convert_to_wire_version_5(outcome);
         }
         match content {
             Content::Outcome(outcome) => self.send_to_signer(

@@ -219,7 +219,10 @@ impl LedgerState {
                 if let Answer::Admin { result: Err(_), .. } = answer {
                     self.record_refusal_index();
                 }
-                effects.add_reply(clock.index, origin, Reply::Answer(answer))
+                let has_new_login = std::mem::take(&mut effects.has_new_login);
+                if effects.needs_reply(origin) {
+                    effects.add_reply(clock.index, origin, self.create_reply(answer, has_new_login))
+                }
             }
             Decision::RecordOutcome { key, result } => {
                 // A change that failed its check has no outcome yet. Every other outcome must be kept,
@@ -233,7 +236,7 @@ impl LedgerState {
                 }
             }
             Decision::Change(change) => self
-                .apply_change(*change, records)
+                .apply_change(*change, records, effects)
                 .inspect_err(|_| effects.refused_change_index = Some(clock.index))?,
             Decision::Upload { is_first, bytes } => {
                 if is_first {
@@ -365,17 +368,33 @@ impl LedgerState {
         Ok(())
     }
 
+    fn create_reply(&self, answer: Answer, has_new_login: bool) -> Reply {
+        if let Answer::Admin { operation_id, result: Ok(()), .. } = answer
+            && let Some(&(id, credential_id)) = self.recent_operations.front()
+            && (has_new_login && id == operation_id)
+            && let Some(token_hash) = self.tokens.list_with_id(credential_id).next()
+            && let Some(result) = self.describe_login(token_hash)
+        {
+            return Reply::LoggedIn { operation_id, result: Box::new(result) };
+        }
+        Reply::Answer(answer)
+    }
+
     fn apply_change(
         &mut self,
         change: Change,
         records: &mut Records<'_>,
+        effects: &mut Effects,
     ) -> Result<(), ApplyError> {
         let Change { operation_id, credential_id, event, description } = change;
         self.check_version(event.get_min_version())?;
         ensure(self.list_required_quorums([&event]).is_empty(), CheckFailure::ForbiddenByControls)?;
         // A change can remove its own token, and a login creates it.
         let actor = credential_id.and_then(|id| self.tokens.format_actor(id));
+        let created_token = event.find_created_token();
         self.apply_event(event, operation_id, credential_id, records)?;
+        effects.has_new_login =
+            created_token.is_some_and(|hash| Some(hash.to_credential_id()) == credential_id);
         let operations = Arc::make_mut(&mut self.recent_operations);
         operations.truncate(RECENT_OPERATION_COUNT - 1);
         operations.push_front((operation_id, credential_id.unwrap_or(0)));

@@ -5,6 +5,7 @@ use leafsign_protocol::signer::{BoundLeaf, LeaseHint};
 use leafsign_protocol::{FencingToken, MessageDigest, Refusal, RequestId, SessionId, Slot};
 
 use super::decision::{Answer, Origin, StateDigest};
+use super::login_results::LoginResult;
 
 #[derive(Clone, Debug, Default)]
 pub struct Effects {
@@ -17,12 +18,25 @@ pub struct Effects {
     pub logged_digest: Option<(Slot, StateDigest)>,
     /// The last entry in which a change has failed its check.
     pub refused_change_index: Option<u64>,
+    /// Whether the latest change has created its own credential, and has no answer yet.
+    pub has_new_login: bool,
 }
 
 #[derive(Clone, Debug)]
 pub enum Reply {
-    SessionOpen { session_id: SessionId, fencing_token: FencingToken },
-    Signed { items: Vec<SignedItem>, leases: Vec<LeaseHint> },
+    SessionOpen {
+        session_id: SessionId,
+        fencing_token: FencingToken,
+    },
+    Signed {
+        items: Vec<SignedItem>,
+        leases: Vec<LeaseHint>,
+    },
+    /// Replaces the answer to a login whose token this entry has created.
+    LoggedIn {
+        operation_id: u128,
+        result: Box<LoginResult>,
+    },
     Answer(Answer),
 }
 

@@ -30,6 +30,7 @@ mod layouts;
 mod leaf_hashes;
 mod leaves;
 pub mod limits;
+mod login_results;
 mod lookups;
 mod operations;
 mod operator_login;
@@ -90,6 +91,7 @@ pub use self::key::{Key, KeyIdentity, Tree};
 use self::layouts::LAST_LAYOUT_VERSION;
 pub use self::leaf_hashes::{LeafHashes, LeafLocation, LeafLocations};
 pub use self::leaves::Leaves;
+pub use self::login_results::LoginResult;
 pub use self::lookups::{AcceptedLosses, Lookup};
 pub use self::operations::Operations;
 #[cfg(feature = "simulation")]

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use leafsign_protocol::admin::approvals::ApprovalId;
 use leafsign_protocol::admin::{
     AdminReply, AdminRequest, KeyPage, KeyState, KeyStatus, Page, PageRequest, TeamStatus,
-    TokenStatus,
 };
 use leafsign_protocol::audit::CredentialId;
 use leafsign_protocol::limits::MAX_PAGE_ITEM_COUNT;
@@ -20,7 +19,7 @@ use leafsign_protocol::people::IdentityProvider;
 use leafsign_protocol::signer::{
     Outcome, Readiness, ReplicaFrame, ReplicaMessage, TaggedMark, TokenOwner,
 };
-use leafsign_protocol::{Appended, Refusal, TeamId, TokenHash, encode, format_token_id};
+use leafsign_protocol::{Appended, Refusal, TeamId, TokenHash, encode};
 
 use super::applier::Applier;
 use super::describe_approvals::{LISTED_MESSAGE_COUNT, describe_approval};
@@ -67,11 +66,9 @@ impl Job {
                 AdminRequest::LogIn(login) => &login.token_hash,
                 _ => token_hash,
             });
-            let token_owner = Appended(token.map(|&Token { team_id, role, .. }| TokenOwner {
-                team_id,
-                role: if has_wire_version_5 { role.convert_to_wire_version_5() } else { role },
-            }));
-            let mut result = match query.request {
+            let token_owner =
+                Appended(token.map(|&Token { team_id, role, .. }| TokenOwner { team_id, role }));
+            let result = match query.request {
                 AdminRequest::SearchAudit(search) => {
                     match snapshot.search_audit(&context.get_archive(), token_hash, &search) {
                         Ok(result) => result,
@@ -86,20 +83,17 @@ impl Job {
                     }
                 }
                 AdminRequest::LogIn(login)
-                    if let Some(token) = token
-                        && let Some(ticket) = token.create_ticket()
-                        && let Some(salt) = snapshot.state.tokens.login_cache.find_salt() =>
+                    if let Some(result) = snapshot.state.describe_login(login.token_hash) =>
                 {
-                    let ticket =
-                        context.key_encryption_key.sign_ticket(salt, &login.token_hash, &ticket);
-                    Ok(AdminReply::CachedLogin { status: snapshot.describe_token(token), ticket })
+                    Ok(context.key_encryption_key.create_login_reply(result))
                 }
                 request => snapshot.describe_result(token_hash, request),
             };
+            let mut outcome =
+                Outcome::Admin { operation_id: query.operation_id, result, token_owner };
             if has_wire_version_5 {
-                result = result.and_then(AdminReply::convert_to_wire_version_5);
+                convert_to_wire_version_5(&mut outcome);
             }
-            let outcome = Outcome::Admin { operation_id: query.operation_id, result, token_owner };
             let message = ReplicaMessage::Applied {
                 sequence: waiter.sequence,
                 mark,
@@ -111,6 +105,25 @@ impl Job {
                 frame: encode(&ReplicaFrame { wall_time_ms, message }),
             })
         })
+    }
+}
+
+/// Replaces the values that a signer of wire version 5 cannot decode.
+pub fn convert_to_wire_version_5(outcome: &mut Outcome) {
+    match outcome {
+        Outcome::Admin { result, token_owner, .. } => {
+            if let Some(owner) = &mut token_owner.0 {
+                owner.role = owner.role.convert_to_wire_version_5();
+            }
+            *result = std::mem::replace(result, Err(Refusal::TreeNotReady))
+                .and_then(AdminReply::convert_to_wire_version_5);
+            result.as_mut().err().into_iter().for_each(Refusal::convert_to_wire_version_5);
+        }
+        Outcome::Signed { results, .. } => {
+            let refusals = results.iter_mut().filter_map(|it| it.result.as_mut().err());
+            refusals.for_each(Refusal::convert_to_wire_version_5)
+        }
+        _ => {}
     }
 }
 
@@ -236,7 +249,7 @@ impl Snapshot {
         };
         let describe_token = |token: Option<&Token>| {
             token
-                .map(|token| AdminReply::Token(self.describe_token(token)))
+                .map(|token| AdminReply::Token(state.describe_token(token)))
                 .ok_or_else(|| Refusal::NotFound("the token".into()))
         };
         let describe_whole_approval = |token, approval: &Approval| {
@@ -268,7 +281,7 @@ impl Snapshot {
                     (state.teams.find_team(&team)?, split_page_request(page));
                 let after = after.as_deref().map(CredentialId::parse).transpose()?;
                 let tokens = state.tokens.list_for_team(team_id, after.map(|id| id.0));
-                let tokens = tokens.map(|(_, token)| self.describe_token(token));
+                let tokens = tokens.map(|(_, token)| state.describe_token(token));
                 AdminReply::Tokens(collect_page(tokens, limit, |token| &token.id)?)
             }
             AdminRequest::CreateKey(spec) => describe_key(state.find_key(&spec.name)?),
@@ -381,19 +394,6 @@ impl Snapshot {
             spent: self.state.teams.get_spent(team_id),
             grant_quotas: quotas.collect(),
             grant_claims: claims.collect(),
-        }
-    }
-
-    fn describe_token(&self, token: &Token) -> TokenStatus {
-        TokenStatus {
-            id: format_token_id(token.credential_id),
-            team: self.state.teams.get(token.team_id).name.to_string(),
-            created_at_ms: token.created_at_ms,
-            expires_at_ms: token.expires_at_ms,
-            role: token.role,
-            login_rule: token.login.as_ref().map(|login| login.rule_name.clone()),
-            label: token.profile.as_ref().and_then(|profile| profile.label.clone()),
-            owner: token.find_owner().map(|owner| owner.name.clone()),
         }
     }
 

@@ -44,7 +44,7 @@ pub use self::applier::{Applier, ApplyOutput, ApplyTask, Read};
 pub use self::apply_queue::ApplyQueue;
 pub use self::built_nodes::BuiltNodes;
 pub use self::decoded_entries::DecodedEntry;
-pub use self::describe::AdminQuery;
+pub use self::describe::{AdminQuery, convert_to_wire_version_5};
 pub use self::jobs::{
     Caller, ExchangeResult, Job, JobContext, JobOutput, JobQueueKind, Metrics, StatusRecipient,
     TreeCursor, Waiter,

@@ -1,18 +1,20 @@
 //! Fair admission: no client can fill the signer's queues or take another client's share.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::{TeamId, TokenHash};
+use lru::LruCache;
 
 use super::Call;
 
 /// How long after its last use the ledger's acceptance of a token is remembered.
 const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
-const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
-/// Most tokens remembered. Only tokens that the ledger accepted enter the table.
-const MAX_TOKEN_COUNT: usize = 65_536;
+/// Most tokens remembered. Only tokens that the ledger accepted enter the table, and each
+/// displaces the one that it accepted longest ago.
+const MAX_TOKEN_COUNT: NonZeroUsize = NonZeroUsize::new(65_536).unwrap();
 /// The requests that light clients share.
 pub(super) const MAX_LIGHT_COUNT: usize = 16;
 /// A load balancer's connection carries the unknown tokens of many teams. They form up to this many
@@ -78,9 +80,8 @@ impl FairBudget {
 
 #[derive(Clone, Debug)]
 pub(super) struct Admission {
-    /// Nothing depends on its order.
-    tokens: HashMap<TokenHash, KnownToken>,
-    next_expiry_at: Duration,
+    /// In the order of [`KnownToken::accepted_at`].
+    tokens: LruCache<TokenHash, KnownToken>,
     /// Requests with unknown tokens have their own budget, so a flood of them displaces no team.
     known_budget: FairBudget,
     unknown_budget: FairBudget,
@@ -99,8 +100,7 @@ struct KnownToken {
 impl Admission {
     pub fn new(capacity: u64) -> Self {
         Self {
-            tokens: HashMap::new(),
-            next_expiry_at: Duration::ZERO,
+            tokens: LruCache::sparse(MAX_TOKEN_COUNT),
             known_budget: FairBudget::new(capacity),
             unknown_budget: FairBudget::new(capacity),
             unknown_counts: BTreeMap::new(),
@@ -110,12 +110,12 @@ impl Admission {
 
     /// Returns the client of a token that the ledger accepted recently.
     pub fn find_client(&self, token_hash: &TokenHash) -> Option<Client> {
-        let token = self.tokens.get(token_hash)?;
+        let token = self.tokens.peek(token_hash)?;
         Some(token.team_id.map_or(Client::Token(*token_hash), Client::Team))
     }
 
     pub fn find_role(&self, token_hash: &TokenHash) -> Option<TokenRole> {
-        self.tokens.get(token_hash)?.role
+        self.tokens.peek(token_hash)?.role
     }
 
     /// `client` is from [`Self::find_client`].
@@ -194,19 +194,18 @@ impl Admission {
         if let Some(token) = self.tokens.get_mut(&hash) {
             let (team_id, role) = (team_id.or(token.team_id), role.or(token.role));
             *token = KnownToken { team_id, role, accepted_at: now };
-        } else if self.tokens.len() < MAX_TOKEN_COUNT {
-            self.tokens.insert(hash, KnownToken { team_id, role, accepted_at: now });
+        } else {
+            self.tokens.put(hash, KnownToken { team_id, role, accepted_at: now });
         }
     }
 
     pub fn forget_token(&mut self, token_hash: &TokenHash) {
-        self.tokens.remove(token_hash);
+        self.tokens.pop(token_hash);
     }
 
     pub fn expire_tokens(&mut self, now: Duration) {
-        if now >= self.next_expiry_at {
-            self.next_expiry_at = now + EXPIRY_INTERVAL;
-            self.tokens.retain(|_, token| now < token.accepted_at + TOKEN_LIFETIME);
+        while self.tokens.peek_lru().is_some_and(|(_, it)| now >= it.accepted_at + TOKEN_LIFETIME) {
+            self.tokens.pop_lru();
         }
     }
 
@@ -231,4 +230,20 @@ impl Admission {
 
 fn list_groups(connection_id: u64) -> impl Iterator<Item = Client> {
     (0..MAX_GROUP_COUNT).map(move |group_index| Client::Connection(connection_id, group_index))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn remembers_a_new_token_and_a_used_one_in_a_full_table() {
+        let mut admission = Admission::new(8);
+        let create_hash = |number: usize| TokenHash::from_token(&number.to_string());
+        for number in (0..MAX_TOKEN_COUNT.get()).chain([0, MAX_TOKEN_COUNT.get()]) {
+            admission.remember_token(Duration::ZERO, create_hash(number), Some(TeamId(1)), None);
+        }
+        let is_known = |number| admission.find_client(&create_hash(number)).is_some();
+        assert_eq!([0, 1, 2, MAX_TOKEN_COUNT.get()].map(is_known), [true, false, true, true]);
+    }
 }

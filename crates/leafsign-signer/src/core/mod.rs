@@ -587,6 +587,7 @@ impl Core {
     /// Ends an admitted call with `problem`.
     fn refuse(&mut self, call: Call, problem: Problem, context: &mut Context<'_>) {
         self.admission.release(&call);
+        self.submissions.end_admin_call(call.id);
         self.submissions.held.forget_call(call.id);
         context.actions.push(Action::Refuse { call_id: call.id, problem });
     }

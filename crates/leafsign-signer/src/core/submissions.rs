@@ -202,7 +202,7 @@ impl Core {
         {
             self.submissions.add_payload(Payload::Session(command), now + LEDGER_TIMEOUT);
         }
-        self.submissions.start_admin_calls(now);
+        self.submissions.start_admin_calls(now, self.replicas.get_backlog_delay(home));
         if let Some(fencing_token) = self.session.get_fencing_token() {
             for probe in self.submissions.held.take_due_probes(now) {
                 self.submissions.queue_request(probe);

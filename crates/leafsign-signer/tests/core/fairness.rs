@@ -75,6 +75,45 @@ fn sends_one_long_change_of_a_client_at_a_time() {
     }
 }
 
+/// Sends the login of a job of one repository, with about 1 KiB of claims.
+fn request_login(harness: &mut Harness, call_id: u64) {
+    let claims = [("sub", "job".repeat(340))].into_iter().collect();
+    let token_hash = TokenHash::from_token(&call_id.to_string());
+    let login = Login { audiences: Vec::new(), claims, team: None, token_hash, role: None };
+    harness.handle_input(Input::Admin {
+        connection_id: 1,
+        call_id: CallId(call_id),
+        token_hash: login.hash_subject(),
+        request: AdminRequest::LogIn(login),
+        identity: None,
+    });
+}
+
+#[test]
+fn keeps_hundreds_of_a_client_s_logins_in_flight_beside_its_other_calls() {
+    let mut harness = Harness::start_with_capacity(8192);
+    (1000..1600).for_each(|call_id| request_login(&mut harness, call_id));
+    let mut commands = harness.take_commands();
+    assert_eq!(commands.len(), 512);
+    request_change(&mut harness, 1, 1, 1);
+    assert_eq!(harness.take_commands().len(), 1, "a change does not wait for the logins");
+    let (slot, sequence, SignerCommand::Admin { operation_id, .. }) = commands.remove(0) else {
+        panic!("expected an admin command");
+    };
+    let (result, token_owner) = (Err(Refusal::Forbidden(String::new())), Appended(None));
+    harness.answer(slot, sequence, Outcome::Admin { operation_id, result, token_owner });
+    assert_eq!(harness.take_commands().len(), 1, "an answer makes room for one login");
+}
+
+#[test]
+fn sends_few_logins_while_the_ledger_has_a_backlog() {
+    let mut harness = Harness::start_with_capacity(8192);
+    harness.backlog_ms = 100;
+    harness.advance_ms(110);
+    (1000..1600).for_each(|call_id| request_login(&mut harness, call_id));
+    assert_eq!(harness.take_commands().len(), 16);
+}
+
 /// Sends one call for each of `call_ids`, on the connection that all teams share.
 fn request_on_shared_connection(harness: &mut Harness, team: u8, call_ids: Range<u64>) {
     for call_id in call_ids {

@@ -121,12 +121,27 @@ impl Harness {
         request: AdminRequest,
     ) -> Result<(), Refusal> {
         self.leader.entry.open_batch();
+        let login_hash = match &request {
+            AdminRequest::LogIn(login) => Some(login.token_hash),
+            request => request.is_login().then_some(token_hash),
+        };
+        let is_new = |hash: &TokenHash| self.applied.state.authenticate(hash).is_err();
+        let new_login = login_hash.filter(is_new);
         let Leader { entry, logins, refusals, .. } = &mut self.leader;
         let answer =
             admin::decide_admin_request(entry, logins, refusals, None, id, &token_hash, request);
         entry.answer(ORIGIN, answer);
         match self.commit().remove(0) {
-            Reply::Answer(Answer::Admin { result, .. }) => result,
+            Reply::Answer(Answer::Admin { result, .. }) => {
+                let is_created =
+                    new_login.is_some_and(|it| self.applied.state.authenticate(&it).is_ok());
+                assert!(!is_created, "the reply to a new login needs a snapshot");
+                result
+            }
+            Reply::LoggedIn { operation_id, result } => {
+                assert_eq!((operation_id, Some(result.token_hash)), (id, new_login));
+                Ok(())
+            }
             reply => panic!("expected an admin reply, got {reply:?}"),
         }
     }

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use leafsign_protocol::admin::AdminRequest;
+use leafsign_protocol::admin::{AdminReply, AdminRequest};
 use leafsign_protocol::operation::get_start_time_ms;
 use leafsign_protocol::packing::PackedList;
 use leafsign_protocol::signer::{Outcome, SignRequest, SignResult, SignerCommand};
 use leafsign_protocol::{Appended, Refusal, TokenHash};
 
+use crate::KeyEncryptionKey;
 use crate::state::{Answer, Reply, SignedItem};
 use crate::work::{AdminQuery, Snapshot};
 
@@ -19,28 +20,13 @@ pub enum Content {
     KeyRequest(Box<AdminQuery>),
 }
 
-impl Content {
-    /// Replaces the refusals that a signer of wire version 5 cannot decode.
-    pub fn convert_to_wire_version_5(&mut self) {
-        match self {
-            Self::Outcome(Outcome::Admin { result: Err(refusal), .. }) => {
-                refusal.convert_to_wire_version_5()
-            }
-            Self::Outcome(Outcome::Signed { results, .. }) => {
-                let refusals = results.iter_mut().filter_map(|it| it.result.as_mut().err());
-                refusals.for_each(Refusal::convert_to_wire_version_5)
-            }
-            _ => {}
-        }
-    }
-}
-
 /// Returns the reply to `command`, unless the decision is for another one. A clone of this replica
 /// can use the same counters, so the counter alone proves nothing (I2).
 pub fn match_reply(
     command: Arc<SignerCommand>,
     reply: Reply,
     snapshot: Option<&Arc<Snapshot>>,
+    key_encryption_key: &KeyEncryptionKey,
     has_other_copies: bool,
 ) -> Option<Content> {
     Some(Content::Outcome(match (Arc::unwrap_or_clone(command), reply) {
@@ -66,6 +52,22 @@ pub fn match_reply(
         }
         (SignerCommand::CloseSession { .. }, Reply::Answer(Answer::SessionClosed)) => {
             Outcome::SessionClosed
+        }
+        (
+            SignerCommand::Admin { operation_id, token_hash, request },
+            Reply::LoggedIn { operation_id: id, result },
+        ) if id == operation_id => {
+            let token_owner = Appended(Some(result.owner));
+            let reply = match request {
+                AdminRequest::LogIn(login) if login.token_hash == result.token_hash => {
+                    key_encryption_key.create_login_reply(*result)
+                }
+                AdminRequest::ResumeLogin { .. } if token_hash == result.token_hash => {
+                    AdminReply::Token(result.status)
+                }
+                _ => return None,
+            };
+            Outcome::Admin { operation_id, result: Ok(reply), token_owner }
         }
         (SignerCommand::Admin { operation_id, token_hash, request }, Reply::Answer(answer)) => {
             let needs_key =

@@ -1,59 +1,98 @@
-//! Holds logins, lists and the other admin calls in a fair queue, in front of a window.
+//! Holds logins and the other admin calls in fair queues, each in front of a window.
 //!
 //! They share the links and the ledger's queues with signatures, and a page of a list is as large
-//! as thousands of bindings. The window bounds how many of them a signature can find ahead of it.
+//! as thousands of bindings. The windows bound how many of them a signature can find ahead of it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use leafsign_flow::FairQueue;
 use leafsign_protocol::admin::AdminRequest;
+use leafsign_protocol::signer::CONGESTION_DELAY;
 
 use super::{Payload, Submissions};
-use crate::core::{Call, Client};
+use crate::core::{Call, CallId, Client};
 
-/// The cost in flight. One client may have half of it.
+/// The cost in flight. One client may have half of a window.
 const WINDOW_COST: usize = 128;
+/// About 1,000 logins, or 4,000 a second between regions: a job can log in for each signature.
+const LOGIN_WINDOW_COST: usize = 4096;
+/// While the ledger reports this backlog, logins get only [`WINDOW_COST`].
+const MAX_LOGIN_BACKLOG: Duration = CONGESTION_DELAY.checked_div(4).unwrap();
 /// Of a call whose reply may be a whole page. Any other short call costs 2.
 const PAGE_COST: usize = 16;
 /// A replica forwards a change to the leader whole, even with an invalid token. One of 16 KiB takes
-/// its client's whole half of the window.
+/// its client's whole half of [`WINDOW_COST`].
 const REQUEST_BYTES_PER_COST: usize = 256;
 /// A page of at most this many keys or records is as cheap as any other reply.
 const MAX_SHORT_PAGE_ITEM_COUNT: u32 = 16;
 
-/// Each payload is `Payload::Admin`, with the time at which it expires.
 #[derive(Clone, Debug, Default)]
-pub(super) struct AdminQueue(FairQueue<Client, (Payload, Duration)>);
+pub(super) struct AdminQueue {
+    logins: WindowedQueue,
+    others: WindowedQueue,
+}
+
+#[derive(Clone, Debug, Default)]
+struct WindowedQueue {
+    /// Each payload is `Payload::Admin`, with the time at which it expires.
+    queue: FairQueue<Client, (Payload, Duration)>,
+    /// The calls that have left the queue and have not ended.
+    started_calls: BTreeMap<CallId, (Client, usize)>,
+    /// The costs of `started_calls`. None is 0.
+    client_costs: BTreeMap<Client, usize>,
+    total_cost: usize,
+}
+
+impl WindowedQueue {
+    fn start_call(&mut self, now: Duration, window_cost: usize) -> Option<(Payload, Duration)> {
+        if self.total_cost >= window_cost {
+            return None;
+        }
+        let has_room = |client| self.client_costs.get(&client) < Some(&(window_cost / 2));
+        let (payload, expires_at) = self.queue.pop_item(now, has_room)?;
+        let (call, cost) = get_admin_cost(&payload).expect("each queued call has a cost");
+        self.started_calls.insert(call.id, (call.client, cost));
+        *self.client_costs.entry(call.client).or_default() += cost;
+        self.total_cost += cost;
+        Some((payload, expires_at))
+    }
+
+    fn end_call(&mut self, call_id: CallId) {
+        let Some((client, cost)) = self.started_calls.remove(&call_id) else { return };
+        self.total_cost -= cost;
+        let rest = self.client_costs.remove(&client).expect("the call was counted") - cost;
+        self.client_costs.extend((rest > 0).then_some((client, rest)));
+    }
+}
 
 impl Submissions {
     pub(super) fn queue_admin_call(&mut self, payload: Payload, expires_at: Duration) {
-        match get_admin_cost(&payload) {
-            Some((client, cost)) => {
-                self.admin_queue.0.push_group(client, expires_at, cost, [(payload, expires_at)])
-            }
-            None => self.add_payload(payload, expires_at),
+        let Some((call, cost)) = get_admin_cost(&payload) else {
+            return self.add_payload(payload, expires_at);
+        };
+        let WindowedQueue { queue, .. } = match &payload {
+            Payload::Admin { request, .. } if request.is_login() => &mut self.admin_queue.logins,
+            _ => &mut self.admin_queue.others,
+        };
+        queue.push_group(call.client, expires_at, cost, [(payload, expires_at)])
+    }
+
+    /// `backlog` is what the home replica reports.
+    pub(super) fn start_admin_calls(&mut self, now: Duration, backlog: Duration) {
+        let login_cost = if backlog < MAX_LOGIN_BACKLOG { LOGIN_WINDOW_COST } else { WINDOW_COST };
+        while let Some((payload, expires_at)) = (self.admin_queue.others)
+            .start_call(now, WINDOW_COST)
+            .or_else(|| self.admin_queue.logins.start_call(now, login_cost))
+        {
+            self.add_payload(payload, expires_at);
         }
     }
 
-    pub(super) fn start_admin_calls(&mut self, now: Duration) {
-        if self.admin_queue.0.is_empty() {
-            return;
-        }
-        let mut costs = BTreeMap::<Client, usize>::new();
-        for (client, cost) in
-            self.in_flight.values().filter_map(|entry| get_admin_cost(&entry.payload))
-        {
-            *costs.entry(client).or_default() += cost;
-        }
-        while costs.values().sum::<usize>() < WINDOW_COST
-            && let Some((payload, expires_at)) = (self.admin_queue.0)
-                .pop_item(now, |client| costs.get(&client) < Some(&(WINDOW_COST / 2)))
-        {
-            let (client, cost) = get_admin_cost(&payload).expect("each queued call has a cost");
-            *costs.entry(client).or_default() += cost;
-            self.add_payload(payload, expires_at);
-        }
+    /// Frees the call's part of its window, if it has one.
+    pub(in crate::core) fn end_admin_call(&mut self, call_id: CallId) {
+        self.admin_queue.logins.end_call(call_id);
+        self.admin_queue.others.end_call(call_id);
     }
 
     /// Removes and returns the queued calls that `is_removed` accepts, given their expiry.
@@ -61,15 +100,15 @@ impl Submissions {
         &mut self,
         is_removed: impl Fn(&Call, Duration) -> bool,
     ) -> Vec<Call> {
-        let removed = self.admin_queue.0.remove_items(|(payload, expires_at)| {
-            matches!(payload, Payload::Admin { call, .. } if is_removed(call, *expires_at))
-        });
-        removed.iter().flat_map(|(payload, _)| payload.list_calls()).collect()
+        let is_removed = |(payload, expires_at): &(Payload, Duration)| matches!(payload, Payload::Admin { call, .. } if is_removed(call, *expires_at));
+        let AdminQueue { logins, others } = &mut self.admin_queue;
+        let removed = [logins, others].into_iter().flat_map(|it| it.queue.remove_items(is_removed));
+        removed.flat_map(|(payload, _)| payload.list_calls()).collect()
     }
 }
 
 /// Returns `None` for a key creation too: it can take hours, and the replica bounds its builds.
-fn get_admin_cost(payload: &Payload) -> Option<(Client, usize)> {
+fn get_admin_cost(payload: &Payload) -> Option<(Call, usize)> {
     let Payload::Admin { call, request, byte_count, .. } = payload else { return None };
     let is_page = match &**request {
         AdminRequest::CreateKey(_) => return None,
@@ -87,5 +126,5 @@ fn get_admin_cost(payload: &Payload) -> Option<(Client, usize)> {
         ),
     };
     let request_cost = (byte_count / REQUEST_BYTES_PER_COST).min(WINDOW_COST / 2);
-    Some((call.client, request_cost.max(if is_page { PAGE_COST } else { 2 })))
+    Some((*call, request_cost.max(if is_page { PAGE_COST } else { 2 })))
 }

@@ -168,6 +168,7 @@ impl Core {
         match result {
             Ok(reply) => {
                 self.admission.release(&call);
+                self.submissions.end_admin_call(call.id);
                 context.actions.push(Action::Reply { call_id: call.id, reply });
             }
             Err(refusal) => {
