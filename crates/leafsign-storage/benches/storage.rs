@@ -250,7 +250,13 @@ fn fill_archive(archive: &mut Archive, args: &Args, directory: &Path) -> Result<
 
 fn plan_lookup(binding: &BindingRecord) -> PlannedLookup<&str> {
     let BindingRecord { team_id, key_id, .. } = *binding;
-    PlannedLookup { team_id, key_id, request_id: &binding.request_id, is_deferrable: false }
+    PlannedLookup {
+        team_id,
+        key_id,
+        request_id: &binding.request_id,
+        id_hash: Default::default(),
+        is_deferrable: false,
+    }
 }
 
 fn apply_batch(archive: &mut Archive, batch: &[BindingRecord], prefetch_len: usize) -> Result<()> {

@@ -3,16 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use std::sync::atomic::{AtomicBool, Ordering};
-
 use crossbeam_channel::{Receiver, Select, Sender, bounded, unbounded};
+use parking_lot::Mutex;
 
 use super::inputs::InputSender;
 use crate::consensus::Entry;
 use crate::replica::Input;
 use crate::work::{
-    Applier, ApplyOutput, ApplyQueue, ApplyTask, Completion, DecodedEntry, Job, JobContext,
-    JobQueueKind, LogTask, LogWriter, Task,
+    Applier, ApplyOutput, ApplyQueue, ApplyTask, Completion, DecodedEntry, DecoderSettings, Job,
+    JobContext, JobQueueKind, LogTask, LogWriter, Task,
 };
 
 /// The applier decodes a shorter entry in less time than the decoder takes to wake.
@@ -23,15 +22,15 @@ pub struct Workers {
     log_tasks: Sender<LogTask>,
     apply_tasks: Sender<ApplyTask>,
     undecoded_entries: Sender<Entry>,
-    /// The latest [`Applier::expects_reads`].
-    expects_reads: Arc<AtomicBool>,
+    /// The applier's latest.
+    decoder_settings: Arc<Mutex<DecoderSettings>>,
     job_senders: JobSenders,
 }
 
 struct ApplierQueues {
     tasks: Receiver<ApplyTask>,
     decoded_entries: Receiver<DecodedEntry>,
-    expects_reads: Arc<AtomicBool>,
+    decoder_settings: Arc<Mutex<DecoderSettings>>,
 }
 
 #[derive(Clone)]
@@ -45,7 +44,7 @@ pub fn spawn_thread(name: String, run: impl FnOnce() + Send + 'static) {
 }
 
 impl Workers {
-    pub fn start(log_writer: LogWriter, applier: Applier, inputs: &InputSender) -> Self {
+    pub fn start(log_writer: LogWriter, mut applier: Applier, inputs: &InputSender) -> Self {
         let context = applier.get_context();
         let job_senders = JobSenders(Arc::new(
             JobQueueKind::ALL
@@ -62,12 +61,13 @@ impl Workers {
             });
         });
         let (own_job_senders, completions) = (job_senders.clone(), inputs.clone());
-        let (undecoded_entries, decoded_entries) = start_decoder(applier.get_max_version());
-        let expects_reads = Arc::<AtomicBool>::default();
+        let decoder_settings = Arc::new(Mutex::new(applier.get_decoder_settings()));
+        let (undecoded_entries, decoded_entries) =
+            start_decoder(applier.get_max_version(), decoder_settings.clone());
         let apply_queue = ApplierQueues {
             tasks: apply_queue,
             decoded_entries,
-            expects_reads: expects_reads.clone(),
+            decoder_settings: decoder_settings.clone(),
         };
         spawn_thread("apply".into(), move || {
             let result =
@@ -76,7 +76,7 @@ impl Workers {
                 _ = completions.queue_input(Completion::Failed(error).into())
             });
         });
-        Self { log_tasks, apply_tasks, undecoded_entries, expects_reads, job_senders }
+        Self { log_tasks, apply_tasks, undecoded_entries, decoder_settings, job_senders }
     }
 
     /// A worker that has failed has reported it, so its tasks can be dropped.
@@ -85,7 +85,7 @@ impl Workers {
             Task::Log(task) => {
                 if let LogTask::Append { entry, .. } = &task
                     && (entry.bytes.len() >= MIN_DECODED_ENTRY_LEN
-                        || self.expects_reads.load(Ordering::Relaxed))
+                        || self.decoder_settings.lock().expects_reads)
                 {
                     _ = self.undecoded_entries.send(entry.clone());
                 }
@@ -122,10 +122,16 @@ fn write_log(
 }
 
 /// The thread waits while the applier has no room for its results.
-fn start_decoder(max_version: u32) -> (Sender<Entry>, Receiver<DecodedEntry>) {
+fn start_decoder(
+    max_version: u32,
+    settings: Arc<Mutex<DecoderSettings>>,
+) -> (Sender<Entry>, Receiver<DecodedEntry>) {
     let ((entry_sender, entries), (result_sender, results)) = (unbounded(), bounded(16));
     spawn_thread("decode".into(), move || {
-        let mut decoded = entries.iter().filter_map(|it| DecodedEntry::decode(&it, max_version));
+        let mut decoded = entries.iter().filter_map(|entry| {
+            let hasher = settings.lock().hasher;
+            DecodedEntry::decode(&entry, max_version, &hasher)
+        });
         _ = decoded.try_for_each(|decoded| result_sender.send(decoded).ok());
     });
     (entry_sender, results)
@@ -133,7 +139,7 @@ fn start_decoder(max_version: u32) -> (Sender<Entry>, Receiver<DecodedEntry>) {
 
 fn apply_tasks_in_order(
     mut applier: Applier,
-    ApplierQueues { tasks: queue, decoded_entries, expects_reads }: &ApplierQueues,
+    ApplierQueues { tasks: queue, decoded_entries, decoder_settings }: &ApplierQueues,
     job_senders: &JobSenders,
     inputs: &InputSender,
 ) -> Result<(), crate::ReplicaError> {
@@ -144,9 +150,9 @@ fn apply_tasks_in_order(
         {
             applier.add_decoded_entry(decoded)?;
         }
-        for task in queue.try_iter().take(queue.len()) {
+        for mut task in queue.try_iter().take(queue.len()) {
             if !tasks.is_empty() {
-                applier.start_reads(&task)?;
+                applier.start_reads(&mut task)?;
             }
             tasks.push_task(task);
         }
@@ -169,7 +175,7 @@ fn apply_tasks_in_order(
             }
         };
         applier.run_task(task, &mut outputs)?;
-        expects_reads.store(applier.expects_reads(), Ordering::Relaxed);
+        *decoder_settings.lock() = applier.get_decoder_settings();
         for output in outputs.drain(..) {
             match output {
                 ApplyOutput::Completion(completion) => {

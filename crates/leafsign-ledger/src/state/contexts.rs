@@ -8,7 +8,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use leafsign_protocol::packing::{Unpacker, append_varint, take_varint};
 use leafsign_protocol::{Attributes, TeamId, decode, encode};
 use rpds::RedBlackTreeMapSync;
@@ -84,11 +83,11 @@ impl Context {
     }
 }
 
-/// Returns the data of an attribution before cluster version 5, which refers to no context.
-pub fn encode_inline_data(annotations: &Attributes, claims: &Attributes) -> Bytes {
-    match annotations.is_empty() && claims.is_empty() {
-        true => Bytes::new(),
-        false => [annotations.as_encoded(), claims.as_encoded()].concat().into(),
+/// Appends the data of an attribution before cluster version 5, which refers to no context.
+pub fn append_inline_data(data: &mut Vec<u8>, annotations: &Attributes, claims: &Attributes) {
+    if !(annotations.is_empty() && claims.is_empty()) {
+        data.extend_from_slice(annotations.as_encoded());
+        data.extend_from_slice(claims.as_encoded());
     }
 }
 
@@ -143,10 +142,13 @@ fn compute_scope(offset: u64, wall_time_ms: u64) -> (u64, u64) {
     (offset / CONTEXT_WINDOW_LEN, wall_time_ms / CONTEXT_PERIOD_MS)
 }
 
-/// Returns the data of an attribution with `annotations`, whose context at `offset` has `base`.
-pub fn encode_reference(offset: u64, base: &Attributes, annotations: &Attributes) -> Bytes {
-    let mut data = Vec::with_capacity(64);
-    append_varint(&mut data, offset + OFFSET_BIAS);
-    annotations.pack_delta(base, &mut data);
-    Bytes::copy_from_slice(&data)
+/// Appends the data of an attribution with `annotations`, whose context at `offset` has `base`.
+pub fn append_reference(
+    data: &mut Vec<u8>,
+    offset: u64,
+    base: &Attributes,
+    annotations: &Attributes,
+) {
+    append_varint(data, offset + OFFSET_BIAS);
+    annotations.pack_delta(base, data);
 }

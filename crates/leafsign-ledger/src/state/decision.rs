@@ -27,6 +27,7 @@ use crate::ReplicaError;
 pub use crate::reservations::Seal;
 use crate::reservations::{RecordedControls, RecordedSectors, StorePlacement, Version4Placement};
 use crate::reservations::{RecordedSeals, SkippedRange};
+use crate::storage::{CachedIdHash, TermHasher};
 
 /// The payload of an entry: the leader's clocks, and what it decided since its previous entry.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -231,6 +232,9 @@ pub struct SignItem {
     pub message_digest: MessageDigest,
     pub annotations: Attributes,
     pub verdict: Verdict,
+    /// Only [`Batch::hash_request_ids`] and [`SignBatch::hash_request_ids`] set it.
+    #[serde(skip)]
+    pub id_hash: CachedIdHash,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -251,6 +255,15 @@ pub enum Verdict {
         leaf: u64,
         replaced_leaf: u64,
     },
+}
+
+impl SignBatch {
+    /// Saves the applier that work. No request ID may change afterwards.
+    pub fn hash_request_ids(&mut self, hasher: &TermHasher) {
+        self.items
+            .iter_mut()
+            .for_each(|item| item.id_hash = hasher.hash_request_id(&item.request_id));
+    }
 }
 
 impl Verdict {
@@ -478,6 +491,14 @@ pub struct Restore {
 }
 
 impl Batch {
+    pub fn hash_request_ids(&mut self, hasher: &TermHasher) {
+        for decision in &mut self.decisions {
+            if let Decision::Sign(batch) = decision {
+                batch.hash_request_ids(hasher);
+            }
+        }
+    }
+
     pub fn encode(&self) -> Bytes {
         encode(self)
     }
@@ -583,7 +604,7 @@ impl SignItem {
             Verdict::Bind(_) | Verdict::Rebind(_) | Verdict::Replace { .. } => {}
             Verdict::Replay => self.annotations = Attributes::default(),
             Verdict::Defer { .. } | Verdict::Refuse(_) => {
-                (self.annotations, self.request_id) = Default::default()
+                (self.annotations, self.request_id, self.id_hash) = Default::default()
             }
         }
     }

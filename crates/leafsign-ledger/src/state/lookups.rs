@@ -20,7 +20,7 @@ use super::LedgerState;
 use super::check::{ApplyError, CheckFailure, ensure};
 use super::decision::{SignItem, Verdict};
 use super::records::Records;
-use crate::storage::{Archive, PlannedLookup, StorageError};
+use crate::storage::{Archive, CachedIdHash, PlannedLookup, StorageError};
 
 /// What the archive holds for a request ID.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -82,19 +82,19 @@ impl LedgerState {
     /// a new leaf can then be [`Lookup::Deferred`]. Returns true only if none has a binding.
     pub fn prepare_lookups<'a>(
         &self,
-        items: impl Iterator<Item = &'a SignItem>,
+        items: impl Iterator<Item = &'a SignItem> + Clone,
         archive: &mut Archive,
     ) -> Result<bool, StorageError> {
-        archive.prepare_lookups(items.flat_map(|item| self.plan_lookups(item)))
+        archive.prepare_lookups(self.plan_lookups(items))
     }
 
     /// Starts the disk reads of a later [`Self::prepare_lookups`].
     pub fn start_lookups<'a>(
         &self,
-        items: impl Iterator<Item = &'a SignItem>,
+        items: impl Iterator<Item = &'a SignItem> + Clone,
         archive: &mut Archive,
     ) -> Result<(), StorageError> {
-        archive.start_lookups(items.flat_map(|item| self.plan_lookups(item)))
+        archive.start_lookups(self.plan_lookups(items))
     }
 
     /// Returns the binding of `item`'s request ID, for the leader's verdict or for a reply.
@@ -117,7 +117,7 @@ impl LedgerState {
     ) -> Result<Lookup, StorageError> {
         if let Records::Archive(archive) = records
             && archive.has_deferred_lookups()
-            && (self.plan_lookups(item))
+            && (self.plan_lookups(std::iter::once(item)))
                 .any(|it| archive.is_lookup_deferred((it.team_id, it.key_id, &it.request_id)))
         {
             return Ok(Lookup::Deferred);
@@ -162,7 +162,8 @@ impl LedgerState {
         else {
             return false;
         };
-        archive.is_known_unbound((item.team_id.0, key.identity.id.0, &item.request_id))
+        archive
+            .is_known_unbound((item.team_id.0, key.identity.id.0, &item.request_id), item.id_hash)
     }
 
     /// Checks that `item`'s request ID may get a leaf (D1), and returns the leaf that this replaces.
@@ -241,15 +242,23 @@ impl LedgerState {
         Ok(())
     }
 
+    /// Yields one lookup for each of the [`list_request_ids`] of each item, in any order.
     fn plan_lookups<'a>(
         &self,
-        item: &'a SignItem,
-    ) -> impl Iterator<Item = PlannedLookup<Cow<'a, str>>> + use<'a> {
-        let key_id = self.keys.get(item.key_index.0 as usize).map(|key| key.identity.id.0);
-        let (team_id, is_deferrable) = (item.team_id.0, item.verdict.get_new_leaf().is_none());
-        list_request_ids(item).filter_map(move |request_id| {
-            Some(PlannedLookup { team_id, key_id: key_id?, request_id, is_deferrable })
-        })
+        items: impl Iterator<Item = &'a SignItem> + Clone,
+    ) -> impl Iterator<Item = PlannedLookup<Cow<'a, str>>> {
+        let plan_lookup = |item: &SignItem, request_id, id_hash| {
+            let key_id = self.keys.get(item.key_index.0 as usize)?.identity.id.0;
+            let (team_id, is_deferrable) = (item.team_id.0, item.verdict.get_new_leaf().is_none());
+            Some(PlannedLookup { team_id, key_id, request_id, id_hash, is_deferrable })
+        };
+        let quoted = items.clone().filter_map(move |item| {
+            plan_lookup(item, find_quoted_id(item)?, CachedIdHash::default())
+        });
+        let plain = items.filter_map(move |item| {
+            plan_lookup(item, item.request_id.as_str().into(), item.id_hash)
+        });
+        plain.chain(quoted)
     }
 
     fn look_up_outside(
@@ -296,6 +305,9 @@ impl LedgerState {
 
 /// Yields the IDs under which `item` can be bound. Release 0.1.0 stored a quoted ID with its quotes.
 fn list_request_ids(item: &SignItem) -> impl Iterator<Item = Cow<'_, str>> {
-    let quoted_id = item.is_id_quoted.then(|| quote_request_id(&item.request_id).into());
-    quoted_id.into_iter().chain([item.request_id.as_str().into()])
+    find_quoted_id(item).into_iter().chain([item.request_id.as_str().into()])
+}
+
+fn find_quoted_id(item: &SignItem) -> Option<Cow<'_, str>> {
+    item.is_id_quoted.then(|| quote_request_id(&item.request_id).into())
 }

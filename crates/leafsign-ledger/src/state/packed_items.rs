@@ -72,6 +72,7 @@ impl Packable for SignItem {
             message_digest,
             annotations,
             verdict,
+            id_hash: Default::default(),
         })
     }
 }
@@ -100,6 +101,7 @@ mod tests {
                 credential_id: credential.into(),
                 request_id: request_id.unwrap_or(message_digest.to_default_request_id()).into(),
                 is_id_quoted,
+                id_hash: Default::default(),
                 message_digest,
                 annotations: annotations.into_iter().collect(),
                 verdict: match verdict {

@@ -5,7 +5,8 @@ use std::ops::Range;
 use leafsign_protocol::{KeyId, TeamId};
 
 use crate::storage::{
-    Archive, ArchiveRecord, BindingRecord, HistoryHash, StorageError, parse_records_at,
+    Archive, ArchiveRecord, BindingRecord, CachedIdHash, HistoryHash, StorageError,
+    parse_records_at,
 };
 
 const SCAN_BYTES: usize = 1 << 20;
@@ -96,12 +97,12 @@ impl Records<'_> {
 
     pub(super) fn append_binding(
         &mut self,
-        binding: &BindingRecord,
+        binding: &BindingRecord<&[u8]>,
+        id_hash: CachedIdHash,
         is_compact: bool,
     ) -> Result<(), StorageError> {
         match self {
-            Self::Archive(archive) if is_compact => archive.append_compact_binding(binding),
-            Self::Archive(archive) => archive.append_binding(binding),
+            Self::Archive(archive) => archive.append_hashed_binding(binding, id_hash, is_compact),
             Self::Speculative => Ok(()),
         }
     }

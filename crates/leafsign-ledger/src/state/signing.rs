@@ -6,7 +6,7 @@ use leafsign_protocol::signer::BoundLeaf;
 use super::LedgerState;
 use super::audit_head::{BatchBindings, BindingSubject, BoundBatch};
 use super::check::{ApplyError, CheckFailure, ensure};
-use super::contexts::{JobId, encode_inline_data, encode_reference};
+use super::contexts::{JobId, append_inline_data, append_reference};
 use super::decision::{KeyIndex, SignBatch, SignItem, Verdict};
 use super::effects::{Effects, Reply, SignedItem};
 use super::lookups::Lookup;
@@ -57,7 +57,7 @@ impl LedgerState {
         let mut used_keys = Vec::new();
         let is_current = self.sessions.is_current(fencing_token);
         let session = is_current.then_some(fencing_token.counter);
-        let mut bindings = BatchBindings::default();
+        let mut bindings = BatchBindings::with_capacity(items.len());
         for (index, item) in items.iter().enumerate() {
             // A replay changes nothing, so only the replica that replies reads its binding.
             if !needs_reply && is_current && matches!(item.verdict, Verdict::Replay) {
@@ -161,11 +161,12 @@ impl LedgerState {
         let is_compact = self.header.has_version_5();
         let (wall_time_ms, annotations) = (self.header.clock.wall_time_ms, &item.annotations);
         let subject_index = self.resolve_subject(item, bindings, records.get_archive_len());
-        let subject = &mut bindings.subjects[subject_index];
-        let mut data = match &subject.context {
-            Some((offset, base)) => encode_reference(*offset, base, annotations),
-            None => encode_inline_data(annotations, &subject.claims),
-        };
+        let (subject, data) = (&bindings.subjects[subject_index], &mut bindings.attribution_data);
+        data.clear();
+        match &subject.context {
+            Some((offset, base)) => append_reference(data, *offset, base, annotations),
+            None => append_inline_data(data, annotations, &subject.claims),
+        }
         ensure(data.len() <= MAX_ATTRIBUTION_LEN, CheckFailure::AttributionTooLong)?;
         self.spend_leaf(session, item)?;
         if let Some(leaf) = replaced_leaf {
@@ -174,7 +175,8 @@ impl LedgerState {
         if is_compact && subject.context.is_none() && !data.is_empty() {
             let offset =
                 self.contexts.append_context(item, &subject.claims, wall_time_ms, records)?;
-            data = encode_reference(offset, annotations, annotations);
+            data.clear();
+            append_reference(data, offset, annotations, annotations);
             if self.contexts.get_context_count() == 1 {
                 bindings.open_subjects.clear();
             }
@@ -186,9 +188,9 @@ impl LedgerState {
             wall_time_ms,
             message_digest: item.message_digest.0,
             request_id: item.request_id.clone(),
-            attribution: Some(Attribution { credential_id: item.credential_id, data }),
+            attribution: Some(Attribution { credential_id: item.credential_id, data: &data[..] }),
         };
-        records.append_binding(&binding, is_compact)?;
+        records.append_binding(&binding, item.id_hash, is_compact)?;
         Ok(subject_index)
     }
 

@@ -414,7 +414,8 @@ impl Applier {
             |state: &LedgerState| state.header.clock.elapsed_us / FILTER_REVIEW_PERIOD_US;
         let (first_period, mut applied_count) = (get_period(&self.state), 0);
         for entry in entries {
-            let mut batch = self.decoded_entries.take_batch(entry, self.max_version)?;
+            let hasher = self.archive.get_term_hasher();
+            let mut batch = self.decoded_entries.take_batch(entry, self.max_version, &hasher)?;
             if let Some(batch) = &mut batch {
                 self.context.key_encryption_key.empty_wrong_rewrappings(&self.state, batch)?;
             }

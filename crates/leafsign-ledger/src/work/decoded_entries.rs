@@ -7,6 +7,7 @@ use leafsign_protocol::Mark;
 use crate::ReplicaError;
 use crate::consensus::Entry;
 use crate::state::Batch;
+use crate::storage::TermHasher;
 
 /// A full one takes about 150 KB.
 const MAX_DECODED_COUNT: usize = 64;
@@ -22,8 +23,8 @@ pub(super) struct DecodedEntries(BTreeMap<u64, DecodedEntry>);
 
 impl DecodedEntry {
     /// Returns `None` for an entry without a valid batch. The applier reports that once it is committed.
-    pub fn decode(entry: &Entry, max_version: u32) -> Option<Self> {
-        let batch = Batch::decode(entry.get_payload(), max_version).ok()??;
+    pub fn decode(entry: &Entry, max_version: u32, hasher: &TermHasher) -> Option<Self> {
+        let batch = decode_batch(entry, max_version, hasher).ok()??;
         Some(Self { mark: entry.mark, batch })
     }
 }
@@ -42,13 +43,24 @@ impl DecodedEntries {
         &mut self,
         entry: &Entry,
         max_version: u32,
+        hasher: &TermHasher,
     ) -> Result<Option<Batch>, ReplicaError> {
         let reached = self.0.extract_if(..=entry.mark.position.index, |_, _| true).last();
         match reached.filter(|(_, decoded)| decoded.mark == entry.mark) {
             Some((_, decoded)) => Ok(Some(decoded.batch)),
-            None => Batch::decode(entry.get_payload(), max_version),
+            None => decode_batch(entry, max_version, hasher),
         }
     }
+}
+
+fn decode_batch(
+    entry: &Entry,
+    max_version: u32,
+    hasher: &TermHasher,
+) -> Result<Option<Batch>, ReplicaError> {
+    let mut batch = Batch::decode(entry.get_payload(), max_version)?;
+    batch.iter_mut().for_each(|batch| batch.hash_request_ids(hasher));
+    Ok(batch)
 }
 
 #[cfg(test)]
@@ -67,9 +79,10 @@ mod tests {
     fn ignores_the_batch_of_a_replaced_entry() {
         let first = create_entry(None, 1);
         let [replaced, committed] = [2, 3].map(|time_ms| create_entry(Some(&first), time_ms));
-        let decode = |entry| DecodedEntry::decode(entry, CLUSTER_VERSION).unwrap();
+        let hasher = TermHasher::new(&[0; 16]);
+        let decode = |entry| DecodedEntry::decode(entry, CLUSTER_VERSION, &hasher).unwrap();
         let mut entries = DecodedEntries([(0, decode(&first)), (1, decode(&replaced))].into());
-        let batch = entries.take_batch(&committed, CLUSTER_VERSION).unwrap().unwrap();
+        let batch = entries.take_batch(&committed, CLUSTER_VERSION, &hasher).unwrap().unwrap();
         assert_eq!((batch.wall_time_ms, entries.0.len()), (3, 0));
     }
 }

@@ -5,15 +5,24 @@ use super::applier::{Applier, ApplyTask};
 use super::decoded_entries::DecodedEntry;
 use crate::ReplicaError;
 use crate::state::{Decision, SignItem, Verdict};
+use crate::storage::TermHasher;
+
+/// An outdated value costs only time.
+#[derive(Clone, Copy)]
+pub struct DecoderSettings {
+    /// Whether even a short entry is worth an [`Applier::add_decoded_entry`].
+    pub expects_reads: bool,
+    pub hasher: TermHasher,
+}
 
 impl Applier {
     pub fn get_max_version(&self) -> u32 {
         self.max_version
     }
 
-    /// Returns whether even a short entry is worth an [`Self::add_decoded_entry`].
-    pub fn expects_reads(&mut self) -> bool {
-        self.archive.expects_reads()
+    pub fn get_decoder_settings(&mut self) -> DecoderSettings {
+        let expects_reads = self.archive.expects_reads();
+        DecoderSettings { expects_reads, hasher: self.archive.get_term_hasher() }
     }
 
     pub fn has_room_for_decoded_entry(&self) -> bool {
@@ -34,17 +43,22 @@ impl Applier {
     }
 
     /// Call it for a task that waits behind others.
-    pub fn start_reads(&mut self, task: &ApplyTask) -> Result<(), ReplicaError> {
+    pub fn start_reads(&mut self, task: &mut ApplyTask) -> Result<(), ReplicaError> {
         let ApplyTask::LookUp { batches, .. } = task else { return Ok(()) };
+        if !self.archive.expects_reads() {
+            return Ok(());
+        }
+        let hasher = self.archive.get_term_hasher();
+        batches.iter_mut().for_each(|batch| batch.hash_request_ids(&hasher));
         let items = batches.iter().flat_map(|batch| &batch.items);
         self.start_lookups(items.filter(|item| !matches!(item.verdict, Verdict::Refuse(_))))
     }
 
     fn start_lookups<'a>(
         &mut self,
-        items: impl Iterator<Item = &'a SignItem>,
+        items: impl Iterator<Item = &'a SignItem> + Clone,
     ) -> Result<(), ReplicaError> {
-        if self.expects_reads() {
+        if self.archive.expects_reads() {
             self.state.start_lookups(items, &mut self.archive)?;
         }
         Ok(())

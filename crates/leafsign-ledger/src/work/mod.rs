@@ -52,6 +52,7 @@ pub use self::jobs::{
 pub use self::leaf_hashes::LeafTask;
 pub use self::leaf_output::{LeafOutput, SliceCheck};
 pub use self::log_writer::{LogTask, LogWriter};
+pub use self::lookahead::DecoderSettings;
 pub use self::prefix::{PrefixCheck, PrefixResult, PrefixTask};
 pub use self::public_keys::PublicKeyQuery;
 pub use self::snapshot::{AppliedSummary, PrefixSummary, Snapshot};

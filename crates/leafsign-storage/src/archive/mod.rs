@@ -48,8 +48,8 @@ use self::checksums::Checksums;
 use self::frame::Anchor;
 pub use self::frame::{HistoryHash, get_whole_records_len};
 use self::index::partition::HashRange;
+pub use self::index::{CachedIdHash, IndexFileVerifier, PlannedLookup, TermHasher};
 use self::index::{Catalog, RequestIndex};
-pub use self::index::{IndexFileVerifier, PlannedLookup};
 pub use self::index_check::{IndexCheck, IndexCheckStep};
 pub use self::partial::{FetchLimits, PartialCopy};
 pub use self::reader::ArchiveReader;
@@ -60,7 +60,7 @@ pub use self::record::{
     MAX_BLOB_LEN, has_placeholder, is_placeholder_frame, parse_records_at, skip_records,
     starts_with_record, verify_received_records,
 };
-use self::record::{MAX_REQUEST_ID_LEN, encode_binding, encode_blob};
+use self::record::{MAX_REQUEST_ID_LEN, encode_binding, encode_blob, encode_compact_binding};
 pub use self::remote::request::{Fetch, FetchResult, HistoryRequest, IndexListing, ListedFile};
 pub use self::scrub::ScrubCursor;
 pub use self::search::SearchFilter;
@@ -146,6 +146,7 @@ impl Archive {
     }
 
     /// Returns the length in bytes, unflushed appends included.
+    #[inline]
     pub fn len(&self) -> u64 {
         self.writer.len()
     }
@@ -161,19 +162,32 @@ impl Archive {
     }
 
     pub fn append_binding(&mut self, binding: &BindingRecord) -> Result<()> {
+        self.append_hashed_binding(binding, CachedIdHash::default(), false)
+    }
+
+    /// Like [`Self::append_binding`]. `is_compact` selects the format of cluster version 5.
+    pub fn append_hashed_binding(
+        &mut self,
+        binding: &BindingRecord<impl AsRef<[u8]>>,
+        id_hash: CachedIdHash,
+        is_compact: bool,
+    ) -> Result<()> {
         let len = binding.request_id.len();
         ensure_argument!(
             len <= MAX_REQUEST_ID_LEN,
             "request_id length {len} exceeds {MAX_REQUEST_ID_LEN}"
         );
-        let len = binding.attribution.as_ref().map_or(0, |attribution| attribution.data.len());
+        let len = binding.attribution.as_ref().map_or(0, |it| it.data.as_ref().len());
         ensure_argument!(
             len <= MAX_ATTRIBUTION_LEN,
             "attribution length {len} exceeds {MAX_ATTRIBUTION_LEN}"
         );
         let (offset, anchor) = (self.len(), self.get_anchor());
-        encode_binding(self.writer.buffer_mut(), anchor, binding);
-        self.index.get_mut().insert_record(offset..self.writer.len(), Some(binding));
+        match is_compact {
+            true => encode_compact_binding(self.writer.buffer_mut(), anchor, binding),
+            false => encode_binding(self.writer.buffer_mut(), anchor, binding),
+        }
+        self.index.get_mut().insert_binding(offset..self.writer.len(), binding, id_hash);
         Ok(())
     }
 
@@ -386,6 +400,7 @@ impl Archive {
         Ok(true)
     }
 
+    #[inline]
     fn get_anchor(&self) -> Option<Anchor> {
         Some(Anchor { offset: self.len(), history_hash: self.history_hash? })
     }

@@ -48,22 +48,22 @@ const CHOSEN_ID_BINDING_TAG: u8 = 6;
 
 /// A leaf that was bound to a message, under a request ID.
 #[derive(Clone, Debug, Eq, PartialEq)]
-pub struct BindingRecord {
+pub struct BindingRecord<Data = Bytes> {
     pub team_id: u32,
     pub key_id: u64,
     pub leaf_index: u64,
     pub wall_time_ms: u64,
     pub message_digest: [u8; 32],
     pub request_id: RequestId,
-    pub attribution: Option<Attribution>,
+    pub attribution: Option<Attribution<Data>>,
 }
 
 /// The credential that requested a binding.
 #[derive(Clone, Debug, Eq, PartialEq)]
-pub struct Attribution {
+pub struct Attribution<Data = Bytes> {
     pub credential_id: u64,
     /// Opaque to storage; at most [`MAX_ATTRIBUTION_LEN`] bytes.
-    pub data: Bytes,
+    pub data: Data,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -179,7 +179,11 @@ pub fn describe_damage(offset: u64, detail: impl ToString) -> StorageError {
     StorageError::DamagedRecord { offset, detail: detail.to_string() }
 }
 
-pub fn encode_binding(output: &mut Vec<u8>, anchor: Option<Anchor>, binding: &BindingRecord) {
+pub fn encode_binding(
+    output: &mut Vec<u8>,
+    anchor: Option<Anchor>,
+    binding: &BindingRecord<impl AsRef<[u8]>>,
+) {
     let tag = if binding.attribution.is_some() { ATTRIBUTED_BINDING_TAG } else { BINDING_TAG };
     append_frame(output, tag, anchor, |output| {
         output.extend_from_slice(&binding.team_id.to_le_bytes());
@@ -189,32 +193,18 @@ pub fn encode_binding(output: &mut Vec<u8>, anchor: Option<Anchor>, binding: &Bi
         output.extend_from_slice(&binding.message_digest);
         if let Some(attribution) = &binding.attribution {
             output.put_u64_le(attribution.credential_id);
-            output.put_u16_le(attribution.data.len() as u16);
-            output.put_slice(&attribution.data);
+            output.put_u16_le(attribution.data.as_ref().len() as u16);
+            output.put_slice(attribution.data.as_ref());
         }
         output.extend_from_slice(binding.request_id.as_bytes());
     });
-}
-
-impl super::Archive {
-    /// Like [`Self::append_binding`], in the format of cluster version 5.
-    pub fn append_compact_binding(&mut self, binding: &BindingRecord) -> Result<()> {
-        let data_len = binding.attribution.as_ref().map_or(0, |it| it.data.len());
-        if binding.request_id.len() > MAX_REQUEST_ID_LEN || data_len > MAX_ATTRIBUTION_LEN {
-            return self.append_binding(binding);
-        }
-        let (offset, anchor) = (self.len(), self.get_anchor());
-        encode_compact_binding(self.writer.buffer_mut(), anchor, binding);
-        self.index.get_mut().insert_record(offset..self.writer.len(), Some(binding));
-        Ok(())
-    }
 }
 
 /// Like [`encode_binding`], in the format of cluster version 5. The record needs no other to decode.
 pub fn encode_compact_binding(
     output: &mut Vec<u8>,
     anchor: Option<Anchor>,
-    binding: &BindingRecord,
+    binding: &BindingRecord<impl AsRef<[u8]>>,
 ) {
     let Some(Attribution { credential_id, data }) = &binding.attribution else {
         return encode_binding(output, anchor, binding);
@@ -231,7 +221,7 @@ pub fn encode_compact_binding(
         if !is_default {
             append_bytes(output, binding.request_id.as_bytes());
         }
-        output.extend_from_slice(data);
+        output.extend_from_slice(data.as_ref());
     });
 }
 

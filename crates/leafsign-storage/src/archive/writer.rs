@@ -34,11 +34,13 @@ impl Writer {
     }
 
     /// Returns the length in bytes, unflushed appends included.
+    #[inline]
     pub fn len(&self) -> u64 {
         self.segments.get_flushed_len() + self.buffer.len() as u64
     }
 
     /// Returns the unflushed records, to which the caller appends whole records.
+    #[inline]
     pub fn buffer_mut(&mut self) -> &mut Vec<u8> {
         &mut self.buffer
     }

@@ -77,6 +77,7 @@ impl Leader {
                 message_digest,
                 annotations,
                 verdict,
+                id_hash: Default::default(),
             }
         };
         Some(SignBatch {

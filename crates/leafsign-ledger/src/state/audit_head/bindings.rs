@@ -25,6 +25,14 @@ pub struct BatchBindings {
     pub open_subjects: HashMap<(JobId, KeyIndex), usize>,
     /// The index of each binding's item, and that of its subject.
     pub indexes: Vec<(usize, usize)>,
+    /// Of the latest binding, whose allocation the next one reuses.
+    pub attribution_data: Vec<u8>,
+}
+
+impl BatchBindings {
+    pub fn with_capacity(item_count: usize) -> Self {
+        Self { indexes: Vec::with_capacity(item_count), ..Self::default() }
+    }
 }
 
 /// The audit records of a batch. The thread that hashes them also expands them.

@@ -262,6 +262,7 @@ pub fn create_item(request_id: &str, verdict: Verdict) -> SignItem {
         message_digest: MessageDigest::from_message(request_id.as_bytes()),
         annotations: Default::default(),
         verdict,
+        id_hash: Default::default(),
     }
 }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::placeholders::read_repaired_binding;
 use super::read_ahead::ListedRecord;
-use super::terms::{Request, mix_bits};
+use super::terms::{CachedIdHash, Request, TermHasher, mix_bits};
 use super::view::Probe;
 use super::{BINDING_READ_LEN, RequestIndex, compute_binding_hash, get_request, parse_binding};
 use crate::archive::Archive;
@@ -13,20 +13,18 @@ use crate::archive::segments::PLACEHOLDER_DETAIL;
 use crate::archive::writer::Writer;
 use crate::{Result, StorageError};
 
-/// The term of the latest request, which the append of its binding needs again.
-#[derive(Default)]
-pub struct LastLookup {
-    team_id: u32,
-    request_id: String,
-    term: Option<u64>,
-}
-
 impl Archive {
+    /// Returns the hasher for a [`CachedIdHash`]. Replacing the records can replace it.
+    pub fn get_term_hasher(&mut self) -> TermHasher {
+        self.index.get_mut().hasher
+    }
+
     /// Returns true only if `request` has no binding, flushed or not, and no placeholder can hide one.
     /// It returns false unless [`Self::prepare_lookups`] has returned true since the last flushed append.
-    pub fn is_known_unbound(&mut self, request: Request) -> bool {
+    #[inline]
+    pub fn is_known_unbound(&mut self, request: Request, id_hash: CachedIdHash) -> bool {
         let index = self.index.get_mut();
-        let term = index.compute_term(request);
+        let term = index.hasher.compute_cached_term(request.0, request.2, id_hash);
         index.results.unbound_batch_start == Some(index.catalog.segments.get_flushed_len())
             && index.is_cached_absent(term, request.1)
     }
@@ -52,15 +50,6 @@ impl RequestIndex {
             }
         }
         self.find_indexed_binding(writer, request, ignored_ranges)
-    }
-
-    pub(super) fn compute_term(&mut self, (team_id, _, request_id): Request) -> u64 {
-        let last = &mut self.last_lookup;
-        if last.team_id != team_id || last.request_id != request_id {
-            (last.team_id, last.term) = (team_id, None);
-            request_id.clone_into(&mut last.request_id);
-        }
-        *last.term.get_or_insert_with(|| self.hasher.compute_request_term(team_id, request_id))
     }
 
     /// Returns whether an earlier probe and the open memtable together exclude a listed binding.
@@ -92,10 +81,10 @@ impl RequestIndex {
     fn find_listed_binding(
         &mut self,
         writer: &Writer,
-        request @ (_, key_id, _): Request,
+        request @ (team_id, key_id, request_id): Request,
         is_visible: impl Fn(&u64) -> bool,
     ) -> Result<Option<(u64, BindingRecord)>> {
-        let term = self.compute_term(request);
+        let term = self.hasher.compute_request_term(team_id, request_id);
         if self.is_cached_absent(term, key_id) {
             return Ok(None);
         }

@@ -41,6 +41,7 @@ impl Memtable {
         self
     }
 
+    #[inline]
     pub fn insert_request(&mut self, hash: u64, offset: u64) {
         self.bindings.push((offset, hash));
         let mut index = hash as u32 as usize;
@@ -51,6 +52,7 @@ impl Memtable {
     }
 
     /// Yields the offsets of the records that may have `hash`, in ascending order.
+    #[inline]
     pub fn find_offsets(&self, hash: u64) -> impl Iterator<Item = u64> {
         ((hash as u32 as usize..).map(|index| self.slots.get_word(index)))
             .take_while(|&slot| slot != EMPTY)
@@ -58,6 +60,7 @@ impl Memtable {
             .map(|slot| self.range.start + u64::from(slot as u32) - 1)
     }
 
+    #[inline]
     pub fn get_home_slot(&self, hash: u64) -> u64 {
         self.slots.get_word(hash as usize)
     }

@@ -13,7 +13,7 @@
 //! | `partition`, `partition_set`, `partition_merge`, `key_filter` | the partitions |
 //! | `filter_budget`, `filters` | which filters are in memory |
 //! | `catalog`, `view` | the files in use, and the background tasks |
-//! | `prepare`, `read_pool`, `read_ahead`, `wait_limit`, `result_cache` | the reads before a batch of lookups |
+//! | `prepare`, `probes`, `read_pool`, `read_ahead`, `wait_limit`, `result_cache` | the reads before a batch of lookups |
 //! | `lookup`, `placeholders` | one exact lookup |
 
 pub(super) mod builder;
@@ -33,6 +33,7 @@ mod partition_merge;
 mod partition_set;
 mod placeholders;
 mod prepare;
+mod probes;
 mod read_ahead;
 mod read_pool;
 mod recent;
@@ -55,7 +56,6 @@ use foldhash::HashMap;
 pub use self::catalog::Catalog;
 use self::catalog::TaskKind;
 use self::filter_budget::KeyUsage;
-use self::lookup::LastLookup;
 use self::memtable::Memtable;
 use self::offset_cache::OffsetCache;
 pub use self::partition_set::PartitionScrub;
@@ -68,7 +68,8 @@ use self::result_cache::ResultCache;
 pub use self::run::{Run, parse_file_name, remove_other_files};
 pub use self::run_file::{FILE_HEADER_LEN as RUN_HEADER_LEN, IndexFileVerifier, RunFile};
 pub use self::tail::TailIndex;
-use self::terms::{Request, TermHasher, ZONE_LEN, mix_bits};
+pub use self::terms::{CachedIdHash, TermHasher};
+use self::terms::{Request, ZONE_LEN, mix_bits};
 pub use self::view::IndexView;
 pub use super::record::Placeholder;
 use super::record::{ArchiveRecord, BindingRecord, parse_records_at};
@@ -100,7 +101,6 @@ pub struct RequestIndex {
     results: ResultCache,
     /// The catalog's when `results` got its first retry. A repair can replace a cached record.
     repair_count: u64,
-    last_lookup: LastLookup,
     read_pool: ReadPool,
     retry_reads: RetryReads,
     speculative_reads: SpeculativeReads,
@@ -139,7 +139,6 @@ impl RequestIndex {
             version,
             results: ResultCache::new(catalog.segments.get_chunk_len()),
             repair_count: 0,
-            last_lookup: LastLookup::default(),
             read_pool: ReadPool::new(catalog.clone(), catalog.get_hasher(), has_workers),
             retry_reads: RetryReads::default(),
             speculative_reads: SpeculativeReads::default(),
@@ -184,8 +183,20 @@ impl RequestIndex {
         self.workers.drain(..).for_each(|worker| _ = worker.join());
     }
 
-    /// Indexes the record that was appended at `range`.
-    pub fn insert_record(&mut self, range: Range<u64>, binding: Option<&BindingRecord>) {
+    /// Indexes the binding that was appended at `range`.
+    #[inline]
+    pub fn insert_binding<Data>(
+        &mut self,
+        range: Range<u64>,
+        binding: &BindingRecord<Data>,
+        id_hash: CachedIdHash,
+    ) {
+        let term = self.hasher.compute_cached_term(binding.team_id, &binding.request_id, id_hash);
+        self.insert_record(range, Some(mix_bits(term, binding.key_id)))
+    }
+
+    /// Indexes the record that was appended at `range`. Only a binding has a `request_hash`.
+    pub fn insert_record(&mut self, range: Range<u64>, request_hash: Option<u64>) {
         if range.start != self.open_memtable.range.end {
             return;
         }
@@ -193,8 +204,7 @@ impl RequestIndex {
             self.catalog.add_zone_start(range.start);
             self.zone_end = (range.start + 1).next_multiple_of(ZONE_LEN);
         }
-        if let Some(binding) = binding {
-            let hash = mix_bits(self.compute_term(get_request(binding)), binding.key_id);
+        if let Some(hash) = request_hash {
             self.open_memtable.insert_request(hash, range.start);
             self.recent_filter.insert_request(hash);
             self.offset_cache.insert_offset(hash, range.start);
@@ -320,7 +330,9 @@ impl RequestIndex {
             let (range, record) = item?;
             let range = offset + range.start as u64..offset + range.end as u64;
             match &record {
-                ArchiveRecord::Binding(binding) => self.insert_record(range, Some(binding)),
+                ArchiveRecord::Binding(binding) => {
+                    self.insert_binding(range, binding, CachedIdHash::default())
+                }
                 ArchiveRecord::Blob { .. } => self.insert_record(range, None),
                 ArchiveRecord::Placeholder(requests) => {
                     let placeholder = [Placeholder { range: range.clone(), requests: *requests }];

@@ -22,11 +22,13 @@ impl OffsetCache {
         self.0.fill(0);
     }
 
+    #[inline]
     pub fn insert_offset(&mut self, hash: u64, offset: u64) {
         let slot = if offset < OFFSET_MASK { hash & !OFFSET_MASK | (offset + 1) } else { 0 };
         self.0.set_word(hash as usize, slot);
     }
 
+    #[inline]
     pub fn get_slot(&self, hash: u64) -> u64 {
         self.0.get_word(hash as usize)
     }

@@ -6,30 +6,24 @@
 //!
 //! The first two steps can start *speculatively*, while earlier batches are still being applied.
 
-use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::hint::black_box;
 use std::time::Instant;
 
 use foldhash::{HashMap, HashSet};
 
 use super::RequestIndex;
-use super::filter::Filter;
+use super::probes::{HashedLookup, Presence, ProbedLookup};
 use super::read_ahead::{ReadResult, ReadTask};
 use super::read_pool::FinishedRead;
 use super::result_cache::{ListedRecords, RequestKey};
-use super::terms::{Request, mix_bits};
-use super::view::Probe;
+use super::terms::{CachedIdHash, Request, mix_bits};
 use super::wait_limit::{WAIT_TIMEOUT, WaitLimit};
 use crate::archive::Archive;
 use crate::{Result, StorageError};
 
-/// The cache misses of this many requests fit the TLB.
-const PROBE_GROUP_LEN: usize = 64;
+const TYPICAL_BATCH_LEN: usize = 512;
 /// A team's further retries are deferred without a read.
 const MAX_TEAM_READ_COUNT: usize = 4096;
-/// The records of this many of the latest segments are assumed to be in the page cache.
-const CACHED_SEGMENT_COUNT: u64 = 8;
 /// Further requests get no speculative read.
 const MAX_SPECULATIVE_COUNT: usize = 32 << 10;
 /// Speculation costs a second probe, so it ends after this many batches without a read.
@@ -40,6 +34,7 @@ pub struct PlannedLookup<Id> {
     pub team_id: u32,
     pub key_id: u64,
     pub request_id: Id,
+    pub id_hash: CachedIdHash,
     /// Whether the caller can answer the request later instead.
     pub is_deferrable: bool,
 }
@@ -60,25 +55,6 @@ pub struct SpeculativeReads {
     running: HashSet<RequestKey>,
     /// Of [`SPECULATED_BATCH_COUNT`].
     remaining_batch_count: u32,
-}
-
-#[derive(Clone, Copy)]
-struct HashedLookup {
-    request: RequestKey,
-    team_id: u32,
-    is_deferrable: bool,
-}
-
-/// What memory shows of a request. A later variant overrides an earlier one.
-#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
-enum Presence {
-    Absent,
-    /// A run or a partition has no filter in memory, or only a coarse one that matches.
-    Unknown,
-    /// A run's filter matches.
-    Likely,
-    /// A memtable or a cache matches, so the lookup needs no old part of the disk.
-    Recent,
 }
 
 impl Archive {
@@ -114,28 +90,25 @@ impl RequestIndex {
         let lookups = self.hash_lookups(lookups);
         self.finish_speculative_reads(&lookups);
         let (mut required, mut deferrable, mut are_all_absent) = (Vec::new(), Vec::new(), true);
-        for group in lookups.chunks(PROBE_GROUP_LEN) {
-            for (lookup, (probe, presence)) in group.iter().zip(self.probe_memory(group)) {
-                let create_task = |needs_records| ReadTask {
-                    view: self.view.clone(),
-                    probe,
-                    team_id: lookup.team_id,
-                    needs_records,
-                };
-                match (presence, lookup.is_deferrable) {
-                    (Presence::Absent, _) => {
-                        self.results.insert_absent(lookup.request, self.open_memtable.range.start)
-                    }
-                    (Presence::Recent, _) => are_all_absent = false,
-                    (Presence::Likely, true) => deferrable.push(create_task(true)),
-                    (_, is_deferrable) => required.push(create_task(!is_deferrable)),
-                }
+        let mut expects_reads = false;
+        for ProbedLookup { lookup, probe, presence } in self.probe_memory(&lookups) {
+            let create_task = |needs_records| ReadTask {
+                view: self.view.clone(),
+                probe,
+                team_id: lookup.team_id,
+                needs_records,
+            };
+            expects_reads |= presence == Presence::Unknown;
+            match (presence, lookup.is_deferrable) {
+                (Presence::Recent, _) => are_all_absent = false,
+                (Presence::Likely, true) => deferrable.push(create_task(true)),
+                (_, is_deferrable) => required.push(create_task(!is_deferrable)),
             }
         }
         let batch_count = &mut self.speculative_reads.remaining_batch_count;
-        *batch_count = batch_count.saturating_sub(1);
+        *batch_count =
+            if expects_reads { SPECULATED_BATCH_COUNT } else { batch_count.saturating_sub(1) };
         if !required.is_empty() {
-            *batch_count = SPECULATED_BATCH_COUNT;
             for (task, result) in self.read_pool.run_required(required)? {
                 match result {
                     ReadResult::Listed(records) if records.is_empty() => {
@@ -176,12 +149,17 @@ impl RequestIndex {
         &self,
         lookups: impl IntoIterator<Item = PlannedLookup<Id>>,
     ) -> Vec<HashedLookup> {
-        let mut hashed = Vec::new();
+        let mut hashed = Vec::with_capacity(TYPICAL_BATCH_LEN);
         // Unlike `collect`, `for_each` runs nested iterators as nested loops.
         lookups.into_iter().for_each(|lookup| {
-            let PlannedLookup { team_id, key_id, request_id, is_deferrable } = lookup;
-            let term = self.hasher.compute_request_term(team_id, request_id.as_ref());
-            hashed.push(HashedLookup { request: (term, key_id), team_id, is_deferrable })
+            let PlannedLookup { team_id, key_id, request_id, id_hash, is_deferrable } = lookup;
+            let term = self.hasher.compute_cached_term(team_id, request_id.as_ref(), id_hash);
+            hashed.push(HashedLookup {
+                request: (term, key_id),
+                hash: mix_bits(term, key_id),
+                team_id,
+                is_deferrable,
+            })
         });
         hashed
     }
@@ -190,18 +168,14 @@ impl RequestIndex {
         self.update_view();
         self.finish_speculative_reads(&[]);
         let mut tasks = Vec::new();
-        for group in lookups.chunks(PROBE_GROUP_LEN) {
-            for (lookup, (probe, presence)) in group.iter().zip(self.probe_memory(group)) {
-                let running = &mut self.speculative_reads.running;
-                if presence == Presence::Absent {
-                    self.results.insert_absent(lookup.request, self.open_memtable.range.start);
-                } else if presence == Presence::Unknown
-                    && running.len() < MAX_SPECULATIVE_COUNT
-                    && running.insert(lookup.request)
-                {
-                    let (view, team_id) = (self.view.clone(), lookup.team_id);
-                    tasks.push(ReadTask { view, probe, team_id, needs_records: false });
-                }
+        for ProbedLookup { lookup, probe, presence } in self.probe_memory(lookups) {
+            let running = &mut self.speculative_reads.running;
+            if presence == Presence::Unknown
+                && running.len() < MAX_SPECULATIVE_COUNT
+                && running.insert(lookup.request)
+            {
+                let (view, team_id) = (self.view.clone(), lookup.team_id);
+                tasks.push(ReadTask { view, probe, team_id, needs_records: false });
             }
         }
         if tasks.is_empty() {
@@ -230,77 +204,6 @@ impl RequestIndex {
             };
             (awaited, needs_result) = (&awaited[index..], true);
         }
-    }
-
-    /// Each loop does one step for all of `lookups`, so the CPU overlaps their cache misses.
-    fn probe_memory(&mut self, lookups: &[HashedLookup]) -> Vec<(Probe, Presence)> {
-        let mut results = Vec::from_iter(lookups.iter().map(|lookup| {
-            let ((term, key_id), start) =
-                (lookup.request, self.results.get_absent_end(lookup.request));
-            let end = self.recent_filter.get_search_end(mix_bits(term, key_id));
-            (Probe { term, key_id, offsets: start..end }, Presence::Absent)
-        }));
-        let hashes = Vec::from_iter(results.iter().map(|(it, _)| mix_bits(it.term, it.key_id)));
-        black_box(hashes.iter().fold(0, |sum, &hash| sum ^ self.open_memtable.get_home_slot(hash)));
-        // The append of a binding writes this slot, and the next atomic operation would wait for that.
-        let new_hashes = hashes.iter().zip(lookups).filter(|(_, lookup)| !lookup.is_deferrable);
-        black_box(new_hashes.fold(0, |sum, (&hash, _)| sum ^ self.offset_cache.get_slot(hash)));
-        let (view, key_filters) = (&*self.view, self.catalog.filters.key_filters.read());
-        let key_filters = Vec::from_iter(results.iter().map(|(probe, _)| {
-            let is_needed = probe.offsets.start < view.get_indexed_len();
-            key_filters.get(&probe.key_id).map(|it| &**it).filter(|_| is_needed)
-        }));
-        let lines = key_filters.iter().zip(&results);
-        black_box(
-            lines
-                .fold(0, |sum, (it, (probe, _))| sum ^ it.map_or(0, |it| it.load_line(probe.term))),
-        );
-
-        let run_filters = Vec::from_iter(view.runs.iter().map(|_| OnceCell::new()));
-        let mut filter_probes = Vec::new();
-        for (index, (probe, presence)) in results.iter_mut().enumerate() {
-            let Probe { term, key_id, ref offsets } = *probe;
-            if offsets.start == 0 {
-                *self.lookup_counts.entry(key_id).or_default() += 1;
-            }
-            let mut memtables = self.closed_memtables.iter().chain([&self.open_memtable]);
-            if memtables.any(|memtable| {
-                (memtable.range.start < offsets.end && memtable.range.end > offsets.start)
-                    && memtable.find_offsets(hashes[index]).next().is_some()
-            }) {
-                *presence = Presence::Recent;
-                continue;
-            }
-            let (runs, slot) = view.select_runs(probe, key_filters[index]);
-            if slot.partition.is_some() {
-                *presence = Presence::Unknown;
-            }
-            for run_index in slot.list_uncovered(runs) {
-                let run = &view.runs[run_index];
-                match run_filters[run_index].get_or_init(|| run.filters.read()).get(&key_id) {
-                    Some(filter) => filter_probes.push((filter, term, index)),
-                    None if run.find_key(key_id).is_some() => *presence = Presence::Unknown,
-                    None => {}
-                }
-            }
-        }
-        let mut matches = [false; PROBE_GROUP_LEN];
-        Filter::probe_batch(&filter_probes, &mut matches);
-
-        let cached_len = CACHED_SEGMENT_COUNT * self.catalog.segments.segment_len;
-        let cached_start = self.open_memtable.range.end.saturating_sub(cached_len);
-        for (index, (_, presence)) in results.iter_mut().enumerate() {
-            if matches[index] {
-                *presence = Presence::Likely.max(*presence);
-            }
-            if *presence != Presence::Absent
-                && (self.offset_cache.find_offset(hashes[index]) >= Some(cached_start)
-                    || self.results.find_retry(lookups[index].request).is_some())
-            {
-                *presence = Presence::Recent;
-            }
-        }
-        results
     }
 
     /// Starts `tasks`, and waits briefly for those of the teams that have few.

@@ -40,11 +40,19 @@ impl RecentFilter {
         self.current.words.fill(0);
     }
 
+    #[inline]
     pub fn insert_request(&mut self, hash: u64) {
         self.current.words.set_bits(hash as usize, compute_mask(hash));
     }
 
+    /// Returns bits of the cache lines that a probe of `hash` reads.
+    #[inline]
+    pub fn load_words(&self, hash: u64) -> u64 {
+        self.current.words.get_word(hash as usize) ^ self.previous.words.get_word(hash as usize)
+    }
+
     /// Returns an offset from which no record has a request with `hash`.
+    #[inline]
     pub fn get_search_end(&self, hash: u64) -> u64 {
         let (index, mask) = (hash as usize, compute_mask(hash));
         let Self { current, previous } = self;

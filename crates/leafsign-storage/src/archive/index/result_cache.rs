@@ -48,6 +48,13 @@ impl ResultCache {
         std::hint::select_unpredictable(cached == request, end, 0)
     }
 
+    /// Returns bits of the cache lines that hold the slot of the request with `hash`.
+    #[inline]
+    pub fn load_slot(&self, hash: u64) -> u64 {
+        let ((term, _), end) = self.absent_ends[hash as usize & (self.absent_ends.len() - 1)];
+        term ^ end
+    }
+
     #[inline]
     pub fn insert_absent(&mut self, request: RequestKey, end: u64) {
         let index = self.locate_slot(request);
@@ -79,6 +86,7 @@ impl ResultCache {
         self.retries.iter_mut().for_each(HashMap::clear);
     }
 
+    #[inline]
     fn locate_slot(&self, (term, key_id): RequestKey) -> usize {
         mix_bits(term, key_id) as usize & (self.absent_ends.len() - 1)
     }

@@ -60,19 +60,44 @@ pub struct Entry {
 
 /// Computes terms. The hash is keyed, so that clients cannot choose values that collide.
 #[derive(Clone, Copy)]
-pub struct TermHasher(SipHasher13);
+pub struct TermHasher {
+    hasher: SipHasher13,
+    /// Identifies the key, and is never 0.
+    key_tag: u64,
+}
+
+/// The hash of a request ID, which any thread can compute in advance. A hasher ignores the default
+/// value, and one of another key.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CachedIdHash {
+    key_tag: u64,
+    hash: u64,
+}
 
 impl TermHasher {
     pub fn new(hash_key: &[u8; 16]) -> Self {
-        Self(SipHasher13::new_with_key(hash_key))
+        let hasher = SipHasher13::new_with_key(hash_key);
+        Self { hasher, key_tag: hasher.hash(&[]) | 1 }
     }
 
     pub fn get_key(&self) -> [u8; 16] {
-        self.0.key()
+        self.hasher.key()
+    }
+
+    pub fn hash_request_id(&self, request_id: &str) -> CachedIdHash {
+        CachedIdHash { key_tag: self.key_tag, hash: self.hasher.hash(request_id.as_bytes()) }
     }
 
     pub fn compute_request_term(&self, team_id: u32, request_id: &str) -> u64 {
-        let hash = self.0.hash(request_id.as_bytes());
+        self.compute_cached_term(team_id, request_id, CachedIdHash::default())
+    }
+
+    /// Like [`Self::compute_request_term`]. `cached` must be the default, or a hash of `request_id`.
+    #[inline]
+    pub fn compute_cached_term(&self, team_id: u32, request_id: &str, cached: CachedIdHash) -> u64 {
+        let is_usable = cached.key_tag == self.key_tag;
+        let hash = if is_usable { cached.hash } else { self.hash_request_id(request_id).hash };
+        debug_assert_eq!(hash, self.hash_request_id(request_id).hash, "`cached` is of another ID");
         let remainder = mix_bits(hash, team_id.into()) >> (64 - REMAINDER_BITS);
         (hash >> (64 - HASH_BITS)) << REMAINDER_BITS | remainder
     }
@@ -87,7 +112,7 @@ impl TermHasher {
     }
 
     pub fn compute_digest_term(&self, digest: &[u8; 32]) -> u64 {
-        self.0.hash(digest) >> (64 - HASH_BITS)
+        self.hasher.hash(digest) >> (64 - HASH_BITS)
     }
 }
 
@@ -106,6 +131,7 @@ pub fn compute_id_term(id: u64) -> u64 {
 }
 
 /// Returns a hash of `value` whose bits all depend on the secret `hash`.
+#[inline]
 pub fn mix_bits(hash: u64, value: u64) -> u64 {
     const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
     let product = u128::from(hash ^ value.wrapping_mul(MULTIPLIER)) * u128::from(MULTIPLIER);

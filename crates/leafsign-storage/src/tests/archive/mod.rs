@@ -64,7 +64,7 @@ fn prepare_numbers(
 ) -> bool {
     let lookups = numbers.into_iter().map(|number| {
         let BindingRecord { team_id, key_id, request_id, .. } = create_binding(number, 0);
-        PlannedLookup { team_id, key_id, request_id, is_deferrable }
+        PlannedLookup { team_id, key_id, request_id, id_hash: Default::default(), is_deferrable }
     });
     archive.prepare_lookups(lookups).unwrap()
 }

@@ -422,7 +422,13 @@ proptest! {
 fn start_numbers(archive: &mut Archive, numbers: impl IntoIterator<Item = u64>) {
     let lookups = numbers.into_iter().map(|number| {
         let BindingRecord { team_id, key_id, request_id, .. } = create_binding(number, 0);
-        PlannedLookup { team_id, key_id, request_id, is_deferrable: false }
+        PlannedLookup {
+            team_id,
+            key_id,
+            request_id,
+            id_hash: Default::default(),
+            is_deferrable: false,
+        }
     });
     archive.start_lookups(lookups).unwrap();
 }
