@@ -75,8 +75,9 @@ impl Attributes {
         }
     }
 
+    /// Like [`Self::iter`], without the cost of checking the texts again.
     #[inline]
-    fn list_pairs(&self) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> + Clone {
+    pub fn list_pairs(&self) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> + Clone {
         const INVARIANT: &str = "attributes hold a valid encoding";
         let mut input = &self.0[..];
         let pair_count = take_varint(&mut input).expect(INVARIANT) as usize;

@@ -195,8 +195,11 @@ impl LoginRule {
 
     /// Returns `iss`, `sub`, the rule's claims, and as many descriptive ones as fit.
     pub fn select_recorded_claims(&self, login: &Login) -> Result<Attributes, Refusal> {
-        let claims = Vec::from_iter(login.claims.iter());
-        let find_claim = |name: &str| claims.iter().copied().find(|claim| claim.0 == name);
+        let claims = Vec::from_iter(login.claims.list_pairs());
+        let find_claim = |name| {
+            let (_, value) = claims.iter().find(|claim| claim.0 == str::as_bytes(name))?;
+            Some((name, str::from_utf8(value).ok()?))
+        };
         let required = ["iss", "sub"].into_iter().chain(self.claims.keys().map(String::as_str));
         let mut selected = BTreeMap::from_iter(required.filter_map(find_claim));
         let mut byte_count: usize =

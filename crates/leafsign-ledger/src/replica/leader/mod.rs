@@ -9,6 +9,7 @@
 
 mod admin;
 mod approvals;
+mod bound_ids;
 mod ceiling_manager;
 mod certification;
 mod checkpoints;
@@ -44,7 +45,7 @@ mod tokens;
 mod trees;
 mod uploads;
 
-use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 use std::time::Duration;
 
@@ -54,6 +55,7 @@ use leafsign_protocol::operator::RevokedCertificates;
 use leafsign_protocol::{Ballot, is_mutant};
 
 pub use self::admin::check_key_request;
+use self::bound_ids::BoundIds;
 use self::ceiling_manager::CeilingManager;
 use self::certification::Certification;
 use self::checkpoints::CheckpointSchedule;
@@ -118,10 +120,8 @@ pub struct Leader {
     /// Of this leader's entries in `unapplied`.
     unapplied_bytes: usize,
     unapplied: VecDeque<UnappliedEntry>,
-    /// A hash of each request ID that an unapplied entry, or the batch, binds. A collision only
-    /// makes a signer submit its request again.
-    bound_ids: HashSet<u64, FixedState>,
-    batch_ids: Vec<u64>,
+    /// Those of `unapplied` and of the batch.
+    bound_ids: BoundIds,
     id_hasher: FixedState,
     refusals: RecentRefusals,
     /// The proposals that earlier leaders have logged, and that their origins may forward again.
@@ -161,7 +161,6 @@ struct Round {
 struct UnappliedEntry {
     index: u64,
     byte_count: usize,
-    bound_ids: Vec<u64>,
 }
 
 impl Leader {
@@ -173,13 +172,15 @@ impl Leader {
     ) -> Result<Self, ReplicaError> {
         let id_hasher = FixedState::with_seed(now.entropy);
         let (mut unapplied, mut inherited_origins) = (VecDeque::new(), BTreeSet::new());
+        let mut bound_ids = BoundIds::default();
         let last_refused_index = applied.header.last_refused_index;
         let max_version = context.config.max_cluster_version;
         let log = context.raft.get_log();
         let state = applied.speculate(log, log.get_next_index(), max_version, |index, batch| {
             inherited_origins.extend(batch.decisions.iter().filter_map(Decision::get_origin));
-            let bound_ids = signing::list_bound_ids(&id_hasher, batch);
-            unapplied.push_back(UnappliedEntry { index, byte_count: 0, bound_ids });
+            signing::list_bound_ids(&id_hasher, batch).for_each(|id| bound_ids.insert(id));
+            bound_ids.record_appended_entry();
+            unapplied.push_back(UnappliedEntry { index, byte_count: 0 });
         })?;
         Ok(Self {
             ballot: context.raft.get_vote(),
@@ -189,9 +190,8 @@ impl Leader {
             round_count: 0,
             lookup_durations: DurationHistogram::default(),
             unapplied_bytes: 0,
-            bound_ids: unapplied.iter().flat_map(|entry| &entry.bound_ids).copied().collect(),
+            bound_ids,
             unapplied,
-            batch_ids: Vec::new(),
             refusals: RecentRefusals::new(id_hasher.clone(), state.last_refusal_index),
             id_hasher,
             inherited_origins,
@@ -246,7 +246,7 @@ impl Leader {
     pub fn handle_applied(&mut self, summary: &AppliedSummary) -> bool {
         let applied_count = summary.get_applied_count();
         while let Some(entry) = self.unapplied.pop_front_if(|entry| entry.index < applied_count) {
-            entry.bound_ids.iter().for_each(|id| _ = self.bound_ids.remove(id));
+            self.bound_ids.record_applied_entry();
             self.unapplied_bytes -= entry.byte_count;
         }
         self.uploads.handle_applied(self.entry.get_now().monotonic, applied_count);
@@ -392,11 +392,8 @@ impl Leader {
         let index = context.raft.propose(self.entry.get_now().monotonic, &payload);
         self.entry.set_next_index(index + 1);
         self.unapplied_bytes += payload.len();
-        self.unapplied.push_back(UnappliedEntry {
-            index,
-            byte_count: payload.len(),
-            bound_ids: std::mem::take(&mut self.batch_ids),
-        });
+        self.unapplied.push_back(UnappliedEntry { index, byte_count: payload.len() });
+        self.bound_ids.record_appended_entry();
         self.uploads.handle_appended(index);
     }
 }

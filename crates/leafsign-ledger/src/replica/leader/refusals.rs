@@ -104,9 +104,16 @@ impl RecentRefusals {
             .any(|name| self.is_superseded(Right(team_id, name), signer_index))
     }
 
+    /// Returns false if no copy with `signer_index` is superseded or precedes a right.
+    #[inline]
+    pub fn has_later_refusal(&self, signer_index: Option<u64>) -> bool {
+        signer_index.is_some_and(|index| index < self.current_index)
+    }
+
     /// `signer_index` is that of the mark that the signer sent with the copy, if it is known.
     pub fn is_superseded(&self, identity: impl Hash, signer_index: Option<u64>) -> bool {
-        let Some(signer_index) = signer_index.filter(|index| *index < self.current_index) else {
+        let Some(signer_index) = signer_index.filter(|_| self.has_later_refusal(signer_index))
+        else {
             return false;
         };
         let hash = self.hasher.hash_one(identity);

@@ -11,8 +11,8 @@ use crate::state::LoginRules;
 #[derive(Clone, Debug, Default)]
 pub(super) struct RuleIndex {
     rules: LoginRules,
-    /// By the claim's name.
-    claims: BTreeMap<String, ClaimIndex>,
+    /// By the claim's name. Nothing depends on its order.
+    claims: foldhash::HashMap<Vec<u8>, ClaimIndex>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -32,12 +32,12 @@ impl RuleIndex {
         for claim in rules.values().flat_map(|rule| &rule.claims) {
             *rule_counts.entry(claim).or_default() += 1;
         }
-        *self = Self { rules: rules.clone(), claims: BTreeMap::new() };
+        *self = Self { rules: rules.clone(), claims: Default::default() };
         for rule in rules.values() {
             let rarest = rule.claims.iter().min_by_key(|claim| rule_counts[claim]);
             let (name, pattern) = rarest.expect("a rule has a claim");
             let prefix = pattern.strip_suffix('*').unwrap_or(pattern);
-            let claim = self.claims.entry(name.clone()).or_default();
+            let claim = self.claims.entry(name.clone().into()).or_default();
             claim.prefix_lens.insert(prefix.len());
             claim.rule_names.entry(prefix.into()).or_default().push(rule.name.clone());
         }
@@ -46,15 +46,16 @@ impl RuleIndex {
     /// Returns a superset of the rules that match `claims`, in name order.
     pub fn list_candidates(&self, claims: &Attributes) -> impl Iterator<Item = &LoginRule> {
         let mut names = BTreeSet::new();
-        for (name, value) in claims.iter() {
-            let array = name.strip_suffix(ARRAY_SUFFIX).into_iter();
-            let elements = array.flat_map(|name| value.lines().map(move |line| (name, line)));
+        for (name, value) in claims.list_pairs() {
+            let array = name.strip_suffix(ARRAY_SUFFIX.as_bytes()).into_iter();
+            let elements = array.flat_map(|name| {
+                let lines = str::from_utf8(value).expect("attributes hold UTF-8").lines();
+                lines.map(move |line| (name, line.as_bytes()))
+            });
             for (name, value) in elements.chain([(name, value)]) {
                 let Some(claim) = self.claims.get(name) else { continue };
                 for len in claim.prefix_lens.range(..=value.len()) {
-                    names.extend(
-                        claim.rule_names.get(&value.as_bytes()[..*len]).into_iter().flatten(),
-                    );
+                    names.extend(claim.rule_names.get(&value[..*len]).into_iter().flatten());
                 }
             }
         }

@@ -20,13 +20,13 @@ const MAX_CACHED_GRANT_COUNT: usize = 32;
 /// The team, the key and the credential ID of an authorized request.
 type Grant = (TeamId, KeyIndex, u64);
 
-pub(super) fn list_bound_ids(hasher: &FixedState, batch: &Batch) -> Vec<u64> {
+pub(super) fn list_bound_ids(hasher: &FixedState, batch: &Batch) -> impl Iterator<Item = u64> {
     let items = batch.decisions.iter().flat_map(|decision| match decision {
         Decision::Sign(batch) => batch.items.as_slice(),
         _ => &[],
     });
     let bindings = items.filter(|item| item.verdict.get_new_leaf().is_some());
-    bindings.map(|item| hash_id(hasher, item)).collect()
+    bindings.map(|item| hash_id(hasher, item))
 }
 
 fn hash_id(hasher: &FixedState, item: &SignItem) -> u64 {
@@ -106,8 +106,7 @@ impl Leader {
             // The replica that replies repeats a lookup that has failed here.
             let is_bound = !matches!(lookup, Lookup::Unbound | Lookup::Unusable { .. });
             let id = hash_id(&self.id_hasher, item);
-            if is_bound || !matches!(item.verdict, Verdict::Replay) || self.bound_ids.contains(&id)
-            {
+            if is_bound || !matches!(item.verdict, Verdict::Replay) || self.bound_ids.contains(id) {
                 continue;
             }
             let choice =
@@ -126,7 +125,6 @@ impl Leader {
             if item.verdict.get_new_leaf().is_some() {
                 self.entry.spend_leaf(session, item);
                 self.bound_ids.insert(id);
-                self.batch_ids.push(id);
                 used_keys.push(item.key_index);
             } else if let Verdict::Refuse(_) = item.verdict {
                 let state = self.entry.get_state();
@@ -241,11 +239,13 @@ impl Leader {
         {
             return refuse(Refusal::TeamRateExceeded { rate_limit });
         }
-        let identity = RequestIdentity::from_item(self.entry.get_state(), item);
-        if self.refusals.precedes_right(item.team_id, identity.1, signer_index)
-            || self.refusals.is_superseded(identity, signer_index)
-        {
-            return Err(Verdict::Defer { awaits_tree: false });
+        if self.refusals.has_later_refusal(signer_index) {
+            let identity = RequestIdentity::from_item(self.entry.get_state(), item);
+            if self.refusals.precedes_right(item.team_id, identity.1, signer_index)
+                || self.refusals.is_superseded(identity, signer_index)
+            {
+                return Err(Verdict::Defer { awaits_tree: false });
+            }
         }
         let Some(leaf) = self.leases.find_leased_leaf(
             &mut self.entry,

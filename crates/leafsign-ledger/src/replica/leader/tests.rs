@@ -89,7 +89,7 @@ impl Harness {
     /// Applies the entry that the leader has built.
     fn commit(&mut self) -> Vec<Reply> {
         let payload = self.leader.entry.take_payload();
-        self.leader.bound_ids.clear();
+        self.leader.bound_ids = Default::default();
         let effects = self.applied.append_payload(&payload);
         assert!(!self.applied.is_last_entry_refused());
         self.leader.entry.set_next_index(self.applied.state.history.get_next_index());
