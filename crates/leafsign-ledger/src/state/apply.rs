@@ -161,7 +161,9 @@ impl LedgerState {
         sessions.open.remove(&counter);
         for index in 0..self.keys.len() {
             if self.keys[index].leaves.get_lease(counter).is_some() {
-                Arc::make_mut(&mut self.keys[index]).leaves.shrink_lease(counter, 0);
+                crate::state::SharedKey::make_mut(&mut self.keys[index])
+                    .leaves
+                    .shrink_lease(counter, 0);
             }
         }
     }

@@ -3,10 +3,11 @@
 //! `rpds::Vector` would do, but its lookups pass three levels, and each binding makes several.
 
 use std::ops::{Index, IndexMut};
-use std::sync::Arc;
 
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+// Unlike the standard `Arc`, its `make_mut` needs no atomic write.
+use triomphe::Arc;
 
 const CHUNK_ITEM_COUNT: usize = 64;
 

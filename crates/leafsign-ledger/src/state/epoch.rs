@@ -33,7 +33,7 @@ impl LedgerState {
         let EpochStart { epoch, cause, bounds, .. } = start;
         let clock = self.header.clock;
         for (key, bound) in self.keys.iter_mut().zip(bounds) {
-            let key = Arc::make_mut(key);
+            let key = crate::state::SharedKey::make_mut(key);
             // Release 0.4.0 bounded a lost history by the pacing, so its skips used that up.
             match cause {
                 EpochCause::Restored(_) => {}
@@ -141,7 +141,7 @@ impl LedgerState {
     fn enter_generation(&mut self, restore: Restore) {
         let generation = self.get_generation();
         for (key, sectors) in self.keys.iter_mut().zip(restore.sectors) {
-            let key = Arc::make_mut(key);
+            let key = crate::state::SharedKey::make_mut(key);
             if std::mem::replace(&mut key.sectors, sectors) != sectors {
                 self.recovery.sectors_index = self.header.clock.index;
             }

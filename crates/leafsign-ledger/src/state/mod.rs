@@ -121,6 +121,9 @@ pub const HEADS_VERSION: u32 = 3;
 /// The version of a state that release 0.1.0 wrote, and that no epoch has continued yet.
 pub const PROVISIONAL_VERSION: u32 = 1;
 
+/// Each binding changes its key, and this type's `make_mut` needs no atomic write.
+pub type SharedKey = triomphe::Arc<Key>;
+
 /// By name.
 pub type LoginRules = RedBlackTreeMapSync<String, LoginRule>;
 
@@ -136,7 +139,7 @@ pub struct LedgerState {
 
     // Keys, their trees, and the sessions that lease their leaves.
     /// Indexed by [`KeyIndex`]; a key is never removed.
-    pub keys: ChunkedVec<Arc<Key>>,
+    pub keys: ChunkedVec<SharedKey>,
     pub key_names: Arc<HashedMap<CompactString, KeyIndex>>,
     pub key_ids: Arc<HashedMap<KeyId, KeyIndex>>,
     pub tree_blocks: TreeBlocks,
@@ -349,14 +352,14 @@ impl LedgerState {
         let key_index = KeyIndex(self.keys.len() as u32);
         Arc::make_mut(&mut self.key_names).insert(key.identity.name.clone(), key_index);
         Arc::make_mut(&mut self.key_ids).insert(key.identity.id, key_index);
-        self.keys.push(Arc::new(key));
+        self.keys.push(SharedKey::new(key));
         key_index
     }
 
     fn get_key_mut(&mut self, key_index: KeyIndex) -> Result<&mut Key, CheckFailure> {
         self.keys
             .get_mut(key_index.0 as usize)
-            .map(Arc::make_mut)
+            .map(SharedKey::make_mut)
             .ok_or(CheckFailure::UnknownSubject)
     }
 }

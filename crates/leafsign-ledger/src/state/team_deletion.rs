@@ -1,7 +1,5 @@
 //! Deletes a team. Its name and its ID stay taken, since the audit log refers to both.
 
-use std::sync::Arc;
-
 use leafsign_protocol::{Refusal, TeamId};
 
 use super::check::{CheckFailure, ensure};
@@ -35,7 +33,9 @@ impl LedgerState {
         }
         for index in 0..self.keys.len() {
             if self.keys[index].grant_quotas.contains_key(&team_id) {
-                Arc::make_mut(&mut self.keys[index]).grant_quotas.remove(&team_id);
+                crate::state::SharedKey::make_mut(&mut self.keys[index])
+                    .grant_quotas
+                    .remove(&team_id);
             }
         }
         self.tokens.remove_team(team_id);

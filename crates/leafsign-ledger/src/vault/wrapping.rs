@@ -215,7 +215,7 @@ mod tests {
         let key = KeyEncryptionKey::from_keys(&KEYS);
         let (mut fixture, target) = (Fixture::new("h5w8/h5w8", 100), key.get_newest_id());
         fixture.apply_valid([Decision::RaiseVersion { cluster_version: 5 }]);
-        let identity = &mut std::sync::Arc::make_mut(&mut fixture.state.keys[0]).identity;
+        let identity = &mut crate::state::SharedKey::make_mut(&mut fixture.state.keys[0]).identity;
         identity.wrapped_seed = wrap_with_first_key((identity.params, &identity.public_key));
         let (original, correct) =
             (identity.wrapped_seed.clone(), key.rewrap_key(target, identity).unwrap());

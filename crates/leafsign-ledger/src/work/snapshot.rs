@@ -10,6 +10,7 @@ use crate::migration::void::BindingScan;
 use crate::reservations::StorePlacement;
 use crate::state::{
     ChunkedVec, Header, Key, KeyIndex, LedgerState, MICROS_PER_SECOND, PrefixAnchor, Sessions,
+    SharedKey,
 };
 use crate::storage::{BlockLayout, InstalledHashes};
 
@@ -99,7 +100,7 @@ impl KeyRates {
     pub(super) fn new(state: &LedgerState) -> Self {
         let idle_estimate = RateEstimate::new(state.header.clock.elapsed_us);
         let create_estimate =
-            |key: &Arc<Key>| RateEstimate { sampled_spent: key.leaves.spent, ..idle_estimate };
+            |key: &SharedKey| RateEstimate { sampled_spent: key.leaves.spent, ..idle_estimate };
         Self {
             estimates: Arc::new(state.keys.iter().map(create_estimate).collect()),
             idle_estimate,

@@ -1,7 +1,5 @@
 //! An exemption covers no event but the one that it names. `tests/simulator/limits.rs` has more cases.
 
-use std::sync::Arc;
-
 use leafsign_ledger::reservations::{Content, Head};
 use leafsign_protocol::{ErrorCode, ReplicaId, Slot};
 
@@ -47,7 +45,8 @@ fn rejects_a_recovery_with_a_key_that_no_entry_has_frozen() {
     let mut world = create_world();
     let leader = world.get_replica(NodeId::Replica(world.find_leader().unwrap()));
     let state = leader.process.as_mut().unwrap().memory.replica.get_speculative_state_mut();
-    Arc::make_mut(state.unwrap().keys.get_mut(0).unwrap()).is_frozen = true;
+    leafsign_ledger::state::SharedKey::make_mut(state.unwrap().keys.get_mut(0).unwrap())
+        .is_frozen = true;
     let violation = world.wait_for_recovery().unwrap_err();
     assert!(violation.description.contains("KeyFrozen without a cause"), "{violation}");
 }

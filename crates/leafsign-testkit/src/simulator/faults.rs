@@ -1,7 +1,5 @@
 //! What each fault does to the machines and to the ground truth.
 
-use std::sync::Arc;
-
 use leafsign_ledger::replica::Input as ReplicaInput;
 use leafsign_ledger::state::{LedgerState, RangeQueue};
 use leafsign_ledger::storage::{FileSystem, MemoryFileSystem, StorageError};
@@ -300,7 +298,11 @@ impl World {
 
 /// Keeps the counters' sum, so that no assertion notices.
 fn rewind_leases(state: &mut LedgerState) {
-    let Some(leaves) = state.keys.get_mut(0).map(|key| &mut Arc::make_mut(key).leaves) else {
+    let Some(leaves) = state
+        .keys
+        .get_mut(0)
+        .map(|key| &mut leafsign_ledger::state::SharedKey::make_mut(key).leaves)
+    else {
         return;
     };
     leaves.leases.update_values(|lease| {

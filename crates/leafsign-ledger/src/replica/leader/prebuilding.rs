@@ -183,7 +183,7 @@ mod tests {
                 fixed_count.map(|it| it * TREE_LEN);
             key.record_demand(state.header.clock.wall_time_ms);
             key.leaves.spent = used_count * TREE_LEN;
-            Arc::new(key)
+            key.into()
         };
         state.keys = keys.iter().map(create_key).collect();
         state.header.cluster_version = 5;
@@ -198,7 +198,9 @@ mod tests {
             assert!(trees.len() <= MAX_LISTED_TREE_COUNT);
             idle_count = if trees.is_empty() { idle_count + 1 } else { 0 };
             for (key_index, tree_index) in trees {
-                let key = Arc::make_mut(state.keys.get_mut(key_index.0 as usize).unwrap());
+                let key = crate::state::SharedKey::make_mut(
+                    state.keys.get_mut(key_index.0 as usize).unwrap(),
+                );
                 let tree =
                     Tree { slice_offsets: [].into(), built_index: 0, certificate_offset: None };
                 key.trees.insert_mut(tree_index, tree);
@@ -249,10 +251,11 @@ mod tests {
         let mut keys = vec![(None, 0); 600];
         keys.extend([(Some(100), 0), (None, 100), (Some(5), 0)]);
         let mut state = create_state(&keys);
-        Arc::make_mut(state.keys.get_mut(600).unwrap()).leaves.recovery_leaves =
-            (1 << 30) - 7 * TREE_LEN;
+        crate::state::SharedKey::make_mut(state.keys.get_mut(600).unwrap())
+            .leaves
+            .recovery_leaves = (1 << 30) - 7 * TREE_LEN;
         for index in [601, 602] {
-            Arc::make_mut(state.keys.get_mut(index).unwrap()).is_frozen = true;
+            crate::state::SharedKey::make_mut(state.keys.get_mut(index).unwrap()).is_frozen = true;
         }
         build_trees(&mut state);
         assert_eq!(count_trees(&state)[599..], [0, 7, 0, 5]);

@@ -458,7 +458,7 @@ fn sends_a_held_job_again_once_it_is_urgent() {
     let Harness { applied: Fixture { mut state, .. }, summary, leader, .. } =
         Harness::from_fixture(applied, Policy::default());
     let (mut trees, cipher) = (leader.trees, KeyEncryptionKey::new(&[0; 32]));
-    let identity = &mut std::sync::Arc::make_mut(&mut state.keys[0]).identity;
+    let identity = &mut crate::state::SharedKey::make_mut(&mut state.keys[0]).identity;
     let fill_random = |bytes: &mut [u8]| bytes.fill(7);
     let origin = crate::vault::KeyOrigin {
         name: "key".into(),
@@ -472,7 +472,7 @@ fn sends_a_held_job_again_once_it_is_urgent() {
 
     let mut job_ids = Vec::new();
     let urgencies = [0, 1024, 1024].map(|frontier| {
-        std::sync::Arc::make_mut(&mut state.keys[0]).leaves.frontier = frontier;
+        crate::state::SharedKey::make_mut(&mut state.keys[0]).leaves.frontier = frontier;
         trees.plan_tree_jobs(Duration::ZERO, &state, &summary);
         let leaf_count = if job_ids.is_empty() { 1024 } else { 0 };
         let capacity = super::BuilderCapacity { leaf_count, is_idle: false };

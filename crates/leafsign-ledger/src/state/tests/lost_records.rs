@@ -128,6 +128,7 @@ fn known_issue_rebind_of_version_4_waits_for_a_lost_binding() {
         fixture.state.read_checked_records(&item, &Records::Archive(&mut fixture.archive)).is_ok()
     };
     assert!(can_check(&mut fixture), "the key has only faulty leaves");
-    Arc::make_mut(&mut Arc::make_mut(&mut fixture.state.keys[0]).voided_leaves).insert(1..2);
+    Arc::make_mut(&mut crate::state::SharedKey::make_mut(&mut fixture.state.keys[0]).voided_leaves)
+        .insert(1..2);
     assert!(can_check(&mut fixture), "known issue: a rebind waits for a lost binding");
 }
