@@ -132,7 +132,7 @@ impl PartialOrd for TokenHash {
 impl TokenHash {
     /// Returns the first 8 bytes. Unlike the credential ID, they are not public.
     #[inline]
-    pub(crate) fn get_prefix(&self) -> u64 {
+    pub fn get_prefix(&self) -> u64 {
         u64::from_be_bytes(*self.0.first_chunk().expect("a hash has 32 bytes"))
     }
 

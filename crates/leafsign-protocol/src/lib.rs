@@ -93,6 +93,12 @@ pub fn encode<T: Serialize>(message: &T) -> Bytes {
     if frame.len() <= SHORT_FRAME_LEN { Bytes::copy_from_slice(&frame) } else { frame.into() }
 }
 
+/// Returns the length of what [`encode`] returns.
+pub fn count_encoded_bytes<T: Serialize>(message: &T) -> usize {
+    postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default())
+        .expect("every message type has a postcard encoding")
+}
+
 /// Decodes one frame.
 pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, DecodeError> {
     Ok(postcard::from_bytes(frame)?)

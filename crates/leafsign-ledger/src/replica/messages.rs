@@ -420,7 +420,7 @@ impl Request {
         const OVERHEAD_BYTES: usize = 56;
         if let Some(SignerCommand::Admin { request, .. }) = self.get_signer_command() {
             // The entry also has its description for the audit log.
-            return OVERHEAD_BYTES + 2 * leafsign_protocol::encode(request).len();
+            return OVERHEAD_BYTES + 2 * leafsign_protocol::count_encoded_bytes(request);
         }
         let requests = self.get_sign_requests().unwrap_or_default().iter();
         OVERHEAD_BYTES

@@ -5,11 +5,13 @@ mod login_cache;
 use std::ops::Bound;
 use std::sync::Arc;
 
+use foldhash::fast::FixedState;
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::people::{PERSON_CLAIM, Person};
 use leafsign_protocol::{Attributes, Refusal, TeamId, TokenHash, format_token_id};
-use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
+use rpds::{HashTrieMapSync, RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 pub use self::login_cache::LoginTicket;
 use self::login_cache::{LoginCache, create_tombstone_hash};
@@ -19,19 +21,22 @@ use super::decision::access::{TokenCreation, TokenProfile};
 use super::decision::{KeyIndex, TokenLogin};
 use super::teams::ADMIN_TEAM_ID;
 
+/// A lookup passes 3 or 4 levels, where a tree of tokens has 18. Nothing may depend on its order.
+type HashTrie<K, V> = HashTrieMapSync<K, V, FixedState>;
+
 /// Persistent maps, so that neither a clone nor a change copies all tokens.
 #[derive(Clone, Debug, Default)]
 pub struct Tokens {
-    tokens: RedBlackTreeMapSync<TokenHash, Token>,
+    tokens: HashTrie<TokenHash, Token>,
     /// Every token by its credential ID, except the tombstones, which apply only to their teams.
-    ids: RedBlackTreeSetSync<(u64, TokenHash)>,
+    ids: HashTrie<u64, SmallVec<[TokenHash; 1]>>,
     /// The IDs of several tokens, which only a leader of release 0.3.0 or earlier admits. For them,
     /// `hashes_by_id` and `logins` depend on the order of the insertions.
     shared_ids: RedBlackTreeSetSync<u64>,
     hashes_by_id: RedBlackTreeMapSync<(TeamId, u64), TokenHash>,
     /// By team and credential ID, with the owner among the claims. It is empty unless tokens have
     /// logins or owners, so a lookup then costs nothing.
-    logins: RedBlackTreeMapSync<(TeamId, u64), Arc<TokenLogin>>,
+    logins: HashTrie<(TeamId, u64), Arc<TokenLogin>>,
     counts: RedBlackTreeMapSync<(TeamId, TokenKind), usize>,
     /// The tokens of all teams that are a [`TokenKind::JobLogin`] or a [`TokenKind::RevokedLogin`].
     total_login_count: usize,
@@ -164,10 +169,9 @@ impl Tokens {
         Some((token_hash, &self.tokens[token_hash]))
     }
 
-    /// Returns the tokens of all teams that have `credential_id`, even expired or revoked ones.
+    /// Returns the tokens of all teams that have `credential_id`, even expired or revoked ones, in order.
     pub fn list_with_id(&self, credential_id: u64) -> impl Iterator<Item = TokenHash> {
-        let range = (credential_id, TokenHash([0; 32]))..=(credential_id, TokenHash([u8::MAX; 32]));
-        self.ids.range(range).map(|(_, token_hash)| *token_hash)
+        self.ids.get(&credential_id).into_iter().flatten().copied()
     }
 
     /// Returns whether any token, or a tombstone of `team_id`, has `credential_id`. A caller can choose
@@ -228,7 +232,7 @@ impl Tokens {
     }
 
     pub(super) fn revoke_role(&mut self, role: TokenRole) {
-        let tokens = self.tokens.iter().filter(|(_, token)| token.role == role);
+        let tokens = self.list_sorted().into_iter().filter(|(_, token)| token.role == role);
         Vec::from_iter(tokens.map(|(hash, _)| *hash)).iter().for_each(|hash| self.revoke(hash));
     }
 
@@ -239,9 +243,9 @@ impl Tokens {
 
     pub(super) fn remove_logins(&mut self, team_id: TeamId, rule_name: &str) {
         self.login_cache.record_rule_deletion(rule_name);
-        let logins = self.logins.range((team_id, 0)..=(team_id, u64::MAX));
-        let logins = logins.filter(|(_, login)| login.rule_name == rule_name);
-        let token_hashes: Vec<_> = logins.map(|(id, _)| self.hashes_by_id[id]).collect();
+        let has_rule = |id| self.logins.get(id).is_some_and(|login| login.rule_name == rule_name);
+        let tokens = self.hashes_by_id.range((team_id, 0)..=(team_id, u64::MAX));
+        let token_hashes = Vec::from_iter(tokens.filter(|it| has_rule(it.0)).map(|it| *it.1));
         token_hashes.iter().for_each(|token_hash| self.remove(token_hash));
     }
 
@@ -261,9 +265,8 @@ impl Tokens {
             .into_iter()
             .for_each(|it| self.cached_hashes.insert_mut(it, token_hash));
         if token_hash != create_tombstone_hash(token.team_id, token.credential_id) {
-            self.ids.insert_mut((token.credential_id, token_hash));
+            self.update_id(token.credential_id, |hashes| hashes.push(token_hash));
         }
-        self.update_shared_ids(token.credential_id);
         self.update_counts(&token, |count| count + 1);
         self.tokens.insert_mut(token_hash, token);
     }
@@ -279,19 +282,35 @@ impl Tokens {
             self.hashes_by_id.remove_mut(&(token.team_id, token.credential_id));
             self.logins.remove_mut(&(token.team_id, token.credential_id));
             token.cache_sequence.iter().for_each(|it| _ = self.cached_hashes.remove_mut(it));
-            self.ids.remove_mut(&(token.credential_id, *token_hash));
-            self.update_shared_ids(token.credential_id);
+            self.update_id(token.credential_id, |hashes| hashes.retain(|it| it != token_hash));
             self.update_counts(&token, |count| count - 1);
             self.expiries.remove_mut(&(token.expires_at_ms.unwrap_or_default(), *token_hash));
             self.tokens.remove_mut(token_hash);
         }
     }
 
-    fn update_shared_ids(&mut self, credential_id: u64) {
-        if self.list_with_id(credential_id).count() > 1 {
-            self.shared_ids.insert_mut(credential_id);
-        } else {
-            self.shared_ids.remove_mut(&credential_id);
+    fn list_sorted(&self) -> Vec<(&TokenHash, &Token)> {
+        // The copied prefix saves each comparison two cache misses.
+        let mut tokens = Vec::from_iter(self.tokens.iter().map(|it| (it.0.get_prefix(), it)));
+        tokens.sort_unstable_by_key(|(prefix, (hash, _))| (*prefix, *hash));
+        tokens.into_iter().map(|(_, entry)| entry).collect()
+    }
+
+    fn update_id(
+        &mut self,
+        credential_id: u64,
+        update: impl FnOnce(&mut SmallVec<[TokenHash; 1]>),
+    ) {
+        let mut hashes = self.list_with_id(credential_id).collect();
+        update(&mut hashes);
+        hashes.sort_unstable();
+        match hashes.len() {
+            2.. => self.shared_ids.insert_mut(credential_id),
+            _ => _ = self.shared_ids.remove_mut(&credential_id),
+        }
+        match hashes.is_empty() {
+            true => _ = self.ids.remove_mut(&credential_id),
+            false => self.ids.insert_mut(credential_id, hashes),
         }
     }
 
@@ -310,8 +329,8 @@ impl Tokens {
 impl Serialize for Tokens {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let tokens = self
-            .tokens
-            .iter()
+            .list_sorted()
+            .into_iter()
             .map(|(hash, token)| (hash, token, &token.profile, token.cache_sequence));
         (Vec::from_iter(tokens), &self.login_cache).serialize(serializer)
     }
@@ -331,7 +350,7 @@ impl<'de> Deserialize<'de> for Tokens {
 
 impl Serialize for Version4Tokens {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.0.tokens.iter())
+        serializer.collect_seq(self.0.list_sorted())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leafsign_protocol::{TokenHash, encode};
+use leafsign_protocol::{TokenHash, count_encoded_bytes};
 
 use crate::replica::io::Now;
 use crate::reservations::StorePlacement;
@@ -105,7 +105,7 @@ impl EntryBuilder {
         if let Some(description) = decision.get_description_mut() {
             truncate_description(description);
         }
-        self.decision_bytes += encode(&decision).len();
+        self.decision_bytes += count_encoded_bytes(&decision);
         self.get_batch().decisions.push(decision.clone());
         let result =
             self.state.apply_decision(decision, &mut Records::Speculative, &mut self.effects);
@@ -118,7 +118,7 @@ impl EntryBuilder {
             let checksum = self.state.compute_counter_checksum();
             self.get_batch().decisions.push(Decision::CheckCounters(checksum));
         }
-        self.decision_bytes += encode(&answer).len();
+        self.decision_bytes += count_encoded_bytes(&answer);
         self.get_batch().decisions.push(Decision::Answer { origin, answer });
     }
 
