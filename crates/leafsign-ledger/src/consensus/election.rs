@@ -432,6 +432,7 @@ impl Raft {
                 VoteRecipients::Peers(priority) => self.broadcast(priority, &message),
                 VoteRecipients::Candidate(_) if ballot.leader.slot == self.id.slot => {}
                 VoteRecipients::Candidate(priority) => {
+                    self.check_promise(&message);
                     self.outputs.push(Output::Send { to: ballot.leader.slot, priority, message })
                 }
             }

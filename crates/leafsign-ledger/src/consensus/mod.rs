@@ -20,6 +20,7 @@ mod follower;
 mod forks;
 mod forwarding;
 mod incarnation;
+mod invariants;
 mod log;
 mod mark_limit;
 mod members;
@@ -303,6 +304,7 @@ impl Raft {
     }
 
     pub fn take_outputs(&mut self) -> Vec<Output> {
+        self.check_invariants();
         std::mem::take(&mut self.outputs)
     }
 
@@ -458,10 +460,8 @@ impl Raft {
     /// Sends the vote or the acknowledgement that waited for `head`.
     pub fn handle_head_write(&mut self, now: Duration, head: StoredHead) {
         let earlier = self.head.replace(head).expect("only an adopted head is written");
-        assert_eq!(head.id, self.id, "a write changed the head's ID");
-        let [earlier_position, position] = [earlier, head].map(|it| Some(it.mark?.position));
-        assert!(head.vote >= earlier.vote, "vote {:?} is below {:?}", head.vote, earlier.vote);
-        assert!(position >= earlier_position, "mark {position:?} is below {earlier_position:?}");
+        earlier.check_successor(&head);
+        let position = head.mark.map(|mark| mark.position);
         assert!(
             position.is_none_or(|position| position.ballot() <= head.vote),
             "the ballot of mark {position:?} exceeds vote {:?}",
@@ -486,6 +486,7 @@ impl Raft {
         payload: &[u8],
     ) {
         assert_eq!((head.vote.leader, head.vote.term.number), (head.id, 0), "no own claim");
+        self.check_epoch_vote(head.vote);
         let nonce = self.get_incarnation().nonce;
         self.adopt_head(now, head, nonce);
         self.lead_epoch(now, head.vote, kept_count, members, payload);
@@ -502,6 +503,7 @@ impl Raft {
         members: Members,
         payload: &[u8],
     ) {
+        self.check_epoch_vote(vote);
         self.release_head(now);
         (self.id, self.adopted_vote) = (vote.leader, vote);
         self.lead_epoch(now, vote, kept_count, members, payload);
@@ -598,10 +600,12 @@ impl Raft {
     }
 
     fn send_control(&mut self, to: Slot, message: Message) {
+        self.check_promise(&message);
         self.outputs.push(Output::Send { to, priority: Priority::Control, message });
     }
 
     fn broadcast(&mut self, priority: Priority, message: &Message) {
+        self.check_promise(message);
         let send = |to| Output::Send { to, priority, message: message.clone() };
         let sends = self.list_peer_slots().map(send);
         self.outputs.extend(sends);

@@ -79,6 +79,11 @@ impl Raft {
             last.is_none_or(|last| last.ballot() < vote),
             "ballot {vote:?} already has the entry at {last:?}"
         );
+        // Only a cold start names the voters, and its claim is the adopted vote.
+        assert!(
+            vote > self.adopted_vote || members.is_some(),
+            "an earlier process may have led ballot {vote:?}"
+        );
         let first_index = self.log.get_next_index();
         self.replication = Some(Replication {
             first_index,

@@ -1,4 +1,4 @@
-//! Logs, reports and peers for the tests of the replica's components. The cluster has three replicas.
+//! Logs, reports and peers for the unit tests of the replica's components. The cluster has three replicas.
 
 use std::time::Duration;
 

@@ -18,7 +18,7 @@ mod eligibility;
 mod entry_times;
 mod evidence;
 #[cfg(test)]
-mod fixtures;
+pub(crate) mod fixtures;
 #[cfg(test)]
 mod fuzz_tests;
 mod head_conditions;

@@ -38,6 +38,23 @@ impl Head {
         number == 0 && epoch > self.mark.map(|mark| mark.epoch()).unwrap_or_default()
     }
 
+    /// Asserts that `next`, which this process has derived from `self`, keeps the ID, and lowers neither
+    /// the vote nor the mark (H3).
+    pub fn check_successor(&self, next: &Self) {
+        assert_eq!(next.id, self.id, "a write changes the head's ID");
+        assert!(
+            next.vote >= self.vote,
+            "vote {:?} is below the head's vote {:?}",
+            next.vote,
+            self.vote
+        );
+        let [position, next_position] = [self, next].map(|head| Some(head.mark?.position));
+        assert!(
+            next_position >= position,
+            "mark {next_position:?} is below the head's mark {position:?}"
+        );
+    }
+
     pub(super) fn encode(&self, key: &hmac::Key) -> Bytes {
         encode_object(FORMAT_VERSION, self, key)
     }

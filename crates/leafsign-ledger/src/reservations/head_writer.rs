@@ -240,13 +240,13 @@ pub(super) fn apply_update(
     HeadUpdate { vote, mark }: HeadUpdate,
     wall_time_ms: u64,
 ) -> Head {
-    assert!(vote >= known.vote, "vote {vote:?} is below the head's {:?}", known.vote);
     let is_moved = mark != known.mark;
     assert!(
         !is_moved || mark.is_some_and(|mark| mark.position.ballot() == vote),
         "mark {mark:?} is not of ballot {vote:?}"
     );
     let marked_at_ms = if is_moved { wall_time_ms } else { known.marked_at_ms };
-    let counter = known.counter + 1;
-    Head { vote, mark, marked_at_ms, counter, ..known }
+    let head = Head { vote, mark, marked_at_ms, counter: known.counter + 1, ..known };
+    known.check_successor(&head);
+    head
 }

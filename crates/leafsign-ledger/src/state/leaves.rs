@@ -150,6 +150,12 @@ impl Leaves {
         if !self.leases.get_mut(&session).is_some_and(|lease| lease.take_range(&range)) {
             return ensure(is_mutant!(TrustsDecisions), CheckFailure::LeafNotLeased);
         }
+        // `extend_lease` refuses such a leaf, and only `skip_below`, which ends every lease, lowers the ceiling.
+        assert!(
+            leaf < self.ceiling || is_mutant!(LeasesAboveCeiling),
+            "leased leaf {leaf} is not below ceiling {}",
+            self.ceiling
+        );
         self.leased -= 1;
         self.spent += 1;
         self.check_counters();
@@ -190,7 +196,8 @@ impl Leaves {
         self.skipped_by_restore += self.count_unspent_below(bound);
         self.recovery_leaves = self.recovery_leaves.min(self.capacity - bound);
         (self.leases, self.leased, self.returned) = Default::default();
-        (self.frontier, self.ceiling) = (bound, bound);
+        self.set_frontier(bound);
+        self.ceiling = bound;
         self.check_counters();
     }
 
@@ -209,7 +216,17 @@ impl Leaves {
 
     fn advance_frontier(&mut self, end: u64, now_us: u64) {
         self.pacing.withdraw(end - self.frontier, now_us);
-        self.frontier = end;
+        self.set_frontier(end);
+    }
+
+    /// A frontier that falls would lease a spent leaf again.
+    fn set_frontier(&mut self, frontier: u64) {
+        assert!(
+            frontier >= self.frontier,
+            "the frontier falls from {} to {frontier}",
+            self.frontier
+        );
+        self.frontier = frontier;
     }
 
     /// Asserts that the counters add up to the capacity (I6).
@@ -223,5 +240,39 @@ impl Leaves {
             self.capacity,
             "spent + skipped + leased + remaining + recovery_leaves differs from capacity"
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Session 1 has leased the leaves below the ceiling of 10.
+    fn create_leaves() -> Leaves {
+        let mut leaves = Leaves::new(32, TokenBucket::new(32, 32, 0));
+        leaves.raise_ceiling(10).unwrap();
+        leaves.extend_lease(1, 0..10, 32, 0).unwrap();
+        leaves
+    }
+
+    #[test]
+    fn keeps_its_ceiling_and_leases_nothing_above_it() {
+        let mut leaves = create_leaves();
+        leaves.raise_ceiling(5).unwrap();
+        assert_eq!(leaves.ceiling, 10);
+        assert_eq!(leaves.extend_lease(1, 10..11, 32, 0), Err(CheckFailure::LeavesOverLimit));
+        assert_eq!(leaves.spend_leaf(1, 10), Err(CheckFailure::LeafNotLeased));
+    }
+
+    #[test]
+    #[should_panic(expected = "leased leaf 9 is not below ceiling 9")]
+    fn panics_on_a_leased_leaf_at_the_ceiling() {
+        _ = Leaves { ceiling: 9, ..create_leaves() }.spend_leaf(1, 9);
+    }
+
+    #[test]
+    #[should_panic(expected = "the frontier falls from 10 to 9")]
+    fn panics_on_a_skip_below_the_frontier() {
+        create_leaves().skip_below(9);
     }
 }

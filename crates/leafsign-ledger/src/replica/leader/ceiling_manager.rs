@@ -181,6 +181,7 @@ impl CeilingManager {
         let Some(effects) = effects.take_if(|_| record_write.is_accepted()) else {
             return false;
         };
+        self.check_recorded_ceilings(entry.get_state(), &effects.ceilings);
         self.recorded_slots = Some(placement.layout.get_slots());
         self.recorded_set_number = has_membership.then_some(placement.set_number);
         self.control_recording.retire_recorded_keys(entry);
@@ -342,6 +343,20 @@ impl CeilingManager {
         ceilings
     }
 
+    /// Asserts that the latest write holds `ceilings`, so that the log raises none above the stores' (S1).
+    fn check_recorded_ceilings(&self, state: &LedgerState, ceilings: &BTreeMap<KeyIndex, u64>) {
+        for (key_index, ceiling) in ceilings {
+            let identity = &state.get_key(*key_index).identity;
+            let recorded =
+                self.record.find_ceiling(CeilingId::from_public_key(&identity.public_key));
+            assert!(
+                recorded >= Some(*ceiling),
+                "ceiling {ceiling} of key {} exceeds the written ceiling {recorded:?}",
+                identity.name
+            );
+        }
+    }
+
     fn accept_write(
         entry: &mut EntryBuilder,
         certification: &mut Certification,
@@ -376,4 +391,20 @@ fn count_admissible(state: &LedgerState, key_index: KeyIndex, team_id: TeamId) -
     ];
     let unheld_count = key.leaves.get_unspent().saturating_sub(key.policy.held_leaves);
     limits.into_iter().flatten().fold(unheld_count, u64::min)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::tests::fixture::{Fixture, KEY};
+
+    #[test]
+    #[should_panic(expected = "exceeds the written ceiling")]
+    fn panics_on_a_ceiling_that_no_write_holds() {
+        let state = Fixture::new("h10w8", 1).state;
+        let mut manager = CeilingManager::new(&state, 1);
+        manager.add_new_keys(&state);
+        let ceiling = state.get_key(KEY).leaves.ceiling + 1;
+        manager.check_recorded_ceilings(&state, &[(KEY, ceiling)].into());
+    }
 }

@@ -99,7 +99,7 @@ impl<'a> SlotHeads<'a> {
     }
 
     /// Starts the next operation that brings `vote` to the configured address. `new_id` names a head
-    /// that must be created, and `nonce` a reservation. Fails with the epoch of a later claim.
+    /// that must be created, and `nonce` a transfer's intent. Fails with the epoch of a later claim.
     pub fn advance_claim(
         &self,
         now: Duration,
@@ -131,7 +131,9 @@ impl<'a> SlotHeads<'a> {
             LocationState::Stored(head)
                 if head.vote != vote && (head.origin == origin || head.mark.is_none()) =>
             {
-                Head { counter: head.counter + 1, ..head }
+                let claimed = Head { vote, counter: head.counter + 1, ..head };
+                head.check_successor(&claimed);
+                claimed
             }
             LocationState::Vacant => {
                 let store_id = compute_store_id(&location.address.url);

@@ -42,6 +42,12 @@ impl ReplyQueue {
     }
 
     pub fn push_reply(&mut self, reply: WaitingReply) {
+        let (index, last_index) =
+            (reply.mark.position.index, self.waiting.back().map(|it| it.mark.position.index));
+        assert!(
+            Some(index) >= last_index,
+            "the reply of entry {index} follows that of {last_index:?}"
+        );
         self.waiting.push_back(reply);
     }
 
@@ -115,6 +121,14 @@ mod tests {
         std::iter::from_fn(|| queue.pop_reply(Some(checked_index)))
             .map(|reply| reply.mark.position.index)
             .collect()
+    }
+
+    #[test]
+    #[should_panic(expected = "the reply of entry 1 follows")]
+    fn panics_on_a_reply_out_of_order() {
+        let mut queue = ReplyQueue::default();
+        push_reply(&mut queue, 2, false);
+        push_reply(&mut queue, 1, false);
     }
 
     #[test]
