@@ -18,7 +18,7 @@ impl Replica {
     pub(super) fn start_catch_up(&mut self, leader: Slot, actions: &mut Vec<Action>) {
         // The leader asks again, so a replica that is still applying can wait.
         if matches!(self.phase, Phase::Following | Phase::Recovering(_))
-            && self.dispatched_count == self.summary.get_applied_count()
+            && !self.dispatcher.has_unapplied_entries()
         {
             self.decline_all(actions);
             let (now, entropy) = (self.now.monotonic, self.draw_random());
@@ -82,7 +82,7 @@ impl Replica {
 
     /// The log keeps those entries, so they are dispatched again unless a checkpoint covers them.
     pub(super) fn handle_entries_dropped(&mut self, actions: &mut Vec<Action>) {
-        (self.dispatched_count, self.unapplied_bytes) = (self.summary.get_applied_count(), 0);
+        self.dispatcher.restart_at(self.summary.get_applied_count());
         self.phase.enter(Phase::Following);
         if let Some(source) = self.find_later_checkpoint_source() {
             self.start_catch_up(source, actions);
@@ -166,7 +166,7 @@ impl Replica {
         };
         if !is_idle
             || self.raft.get_commit_mark() != Some(kept)
-            || self.dispatched_count != self.summary.get_applied_count()
+            || self.dispatcher.has_unapplied_entries()
         {
             return;
         }

@@ -1,21 +1,15 @@
-//! Handles what the log writer, the applier and the jobs have finished.
+//! Routes what the log writer and the applier have finished.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use leafsign_protocol::signer::ReplicaFrame;
-use leafsign_protocol::signer::ReplicaMessage;
-use leafsign_protocol::{Address, ConnectionId, Priority, encode};
+use leafsign_protocol::Priority;
 
-use super::leader::{self, Leader};
+use super::leader::Leader;
 use super::maintenance::Checkpoints;
-use super::messages::{MAX_ENTRY_BYTES, PeerMessage, Request};
-use super::requests::Proposer;
+use super::messages::PeerMessage;
 use super::{Action, Phase, Replica};
 use crate::state::{Effects, Lookup};
-use crate::timing::{NODE_TIMEOUT, OPERATOR_TIMEOUT};
-use crate::work::{AppliedSummary, ApplyTask, Completion, JobOutput, Read, Snapshot, Task};
+use crate::work::{AppliedSummary, ApplyTask, Completion, Read, Snapshot, Task};
 
 /// Bytes of entries beyond `log_retention_len` that are kept for a peer that answers.
 const MAX_PEER_RETENTION_BYTES: usize = 16 << 20;
@@ -77,13 +71,8 @@ impl Replica {
         actions: &mut Vec<Action>,
     ) {
         let (mark, header) = (summary.mark.expect("an entry was applied"), summary.header);
-        let applied = self.raft.get_log().iter_from(self.summary.get_applied_count());
-        // The last entry of each leader's slot.
-        let mut last_indexes = BTreeMap::new();
-        for entry in applied.take_while(|entry| entry.mark.position.index <= mark.position.index) {
-            last_indexes.insert(entry.mark.position.leader.slot, entry.mark.position.index);
-            self.unapplied_bytes -= entry.bytes.len();
-        }
+        let mut last_indexes =
+            self.dispatcher.record_applied(self.raft.get_log(), summary.get_applied_count());
         let own_index = last_indexes.remove(&self.config.slot);
         let unchecked_index =
             self.replies.update_unchecked(own_index, self.raft.get_log(), header.refusal_hash);
@@ -158,22 +147,11 @@ impl Replica {
         if snapshot.state.history.get_mark() != self.summary.mark {
             return;
         }
-        let Self { config, raft, summary, stores, proposal_queue, revocations, .. } = self;
-        let revoked_certificates = revocations.get_revoked();
-        let result = match &mut self.phase {
-            Phase::Preparing(_) => {
-                let context = leader::Context {
-                    config,
-                    raft,
-                    summary,
-                    stores,
-                    proposal_queue,
-                    revoked_certificates,
-                    actions,
-                };
-                Leader::new(self.now, &context, snapshot.state.clone())
-                    .map(|leader| self.phase.enter(Phase::Leading(Box::new(leader))))
-            }
+        let now = self.now;
+        let (phase, context) = self.split_phase(actions);
+        let result = match phase {
+            Phase::Preparing(_) => Leader::new(now, &context, snapshot.state.clone())
+                .map(|leader| phase.enter(Phase::Leading(Box::new(leader)))),
             Phase::Recovering(cold_start) => {
                 cold_start.set_snapshot(snapshot.clone());
                 Ok(())
@@ -193,10 +171,13 @@ impl Replica {
                 summary.mark,
                 (*summary.members).clone(),
             );
-            self.dispatched_count = summary.get_applied_count();
+            self.dispatcher.restart_at(summary.get_applied_count());
             (self.marks, self.replies) = Default::default();
-            self.checkpoints =
-                Checkpoints::new(self.config.slot, self.dispatched_count, summary.archive_len);
+            self.checkpoints = Checkpoints::new(
+                self.config.slot,
+                summary.get_applied_count(),
+                summary.archive_len,
+            );
             self.exports.close_exports();
             self.history_copy.replace_copy(summary.partial_copy);
             self.prefix = None;
@@ -204,136 +185,4 @@ impl Replica {
         self.summary = summary;
         self.phase.enter(Phase::Following);
     }
-
-    pub(super) fn handle_job_output(&mut self, output: JobOutput, actions: &mut Vec<Action>) {
-        let current_install_count = self.summary.install_count;
-        match output {
-            JobOutput::None => {}
-            JobOutput::Frame { to, frame } => send_job_frame(to, frame, actions),
-            JobOutput::TreeData { to, message } => {
-                let frame = ReplicaFrame { wall_time_ms: self.now.wall_time_ms, message: *message };
-                send_job_frame(to, encode(&frame), actions);
-            }
-            JobOutput::LeafChecked { to, tree_id, subtree_index, faulty_leaves } => {
-                let is_ledger_correct = faulty_leaves.is_none();
-                if let Some(leaves) = faulty_leaves.filter(|leaves| !leaves.is_empty()) {
-                    self.propose(
-                        Proposer::Replica,
-                        Request::SkipLeaves { tree_id, leaves },
-                        None,
-                        OPERATOR_TIMEOUT,
-                    );
-                }
-                self.send_to_signer(
-                    to,
-                    ReplicaMessage::SubtreeVerdict { tree_id, subtree_index, is_ledger_correct },
-                    actions,
-                );
-            }
-            JobOutput::TreeReadFailed(tree_id) => {
-                self.scrub.suspect_damage(self.now.monotonic);
-                self.scrub.record_unreadable_tree(self.now.monotonic, tree_id);
-                self.leaf_reviews.request_fetch();
-            }
-            JobOutput::TreeLost(tree_id) => {
-                let request = Request::ReportLostTree(tree_id);
-                self.propose(Proposer::Replica, request, None, NODE_TIMEOUT);
-            }
-            JobOutput::SliceCreated { job_id, upload } => {
-                if let Some(leader) = self.get_leader() {
-                    leader.collect_slice(job_id, upload);
-                }
-            }
-            JobOutput::Certified(certificates) => {
-                if let Some((tree_id, _)) = certificates.iter().find(|(_, it)| it.is_none()) {
-                    self.scrub.record_unreadable_tree(self.now.monotonic, *tree_id);
-                }
-                // A tree that failed would fail again at once.
-                let is_complete = certificates.iter().all(|(_, certificate)| certificate.is_some());
-                if let Some(leader) = self.get_leader() {
-                    leader.store_certificates(certificates);
-                }
-                if is_complete {
-                    self.certify_trees(actions);
-                }
-            }
-            JobOutput::CertificatesHashed { hashed_trees, next_cursor } => {
-                if let Some(leader) = self.get_leader() {
-                    leader.supply_hashes(hashed_trees, next_cursor);
-                }
-            }
-            JobOutput::Leaves(output) => self.handle_leaf_output(output, actions),
-            JobOutput::FreeSpace { free_bytes } => {
-                let (now, is_serving) = (self.now.monotonic, self.is_serving());
-                self.disk_monitor.record_sample(
-                    now,
-                    free_bytes,
-                    self.summary.archive_len,
-                    is_serving,
-                )
-            }
-            JobOutput::KeyAdvanced { operation_id, key } => {
-                self.continue_key_build(operation_id, key, actions)
-            }
-            JobOutput::KeyGenerated { operation_id, key } => self.propose_key(operation_id, key),
-            JobOutput::Encoded { install_count, checkpoint, digest }
-                if install_count == current_install_count =>
-            {
-                self.handle_encoded(checkpoint, digest, actions)
-            }
-            JobOutput::Saved { install_count, mark } if install_count == current_install_count => {
-                self.handle_saved(mark, actions)
-            }
-            JobOutput::Exported { install_count, caller, checkpoint }
-                if install_count == current_install_count =>
-            {
-                let reply = self.exports.open_export(self.now.monotonic, checkpoint);
-                self.answer_caller(caller, Ok(reply), actions)
-            }
-            JobOutput::Answer { install_count, caller, result }
-                if install_count == current_install_count =>
-            {
-                self.answer_caller(caller, result, actions)
-            }
-            JobOutput::Encoded { .. } | JobOutput::Saved { .. } => {}
-            JobOutput::Exported { caller, .. } | JobOutput::Answer { caller, .. } => self
-                .answer_caller(
-                    caller,
-                    Err(self.create_unavailable("has replaced its state")),
-                    actions,
-                ),
-            JobOutput::Scrubbed {
-                install_count,
-                cursor,
-                damaged_offsets,
-                has_new_placeholder,
-                unindexed_offset,
-            } => {
-                self.scrub.record_placeholders(has_new_placeholder, unindexed_offset);
-                if unindexed_offset.is_some() {
-                    self.start_read(Read::SaveTailIndex, actions);
-                }
-                self.handle_scrubbed(install_count, cursor, damaged_offsets, actions)
-            }
-            JobOutput::ReadFailed { waiter } => {
-                self.history_copy.record_demand(self.now.monotonic);
-                self.scrub.suspect_damage(self.now.monotonic);
-                waiter.into_iter().for_each(|waiter| self.decline_submission(waiter, actions));
-            }
-            JobOutput::PrefixStep { install_count, result, installed } => {
-                self.handle_prefix_step(install_count, *result, installed, actions)
-            }
-            JobOutput::Exchanged(result) => self.handle_exchanged(result, actions),
-            JobOutput::BackupRead { sequence, bytes } => {
-                self.history_copy.handle_reply(self.now.monotonic, sequence, bytes)
-            }
-            JobOutput::Metrics(metrics) => actions.push(Action::Metrics(metrics)),
-        }
-    }
-}
-
-/// A long frame, such as a page or a tall tree's summary of 1 MiB, yields to the link's bindings.
-fn send_job_frame(to: ConnectionId, frame: Bytes, actions: &mut Vec<Action>) {
-    let priority = if frame.len() > MAX_ENTRY_BYTES { Priority::Bulk } else { Priority::Log };
-    actions.push(Action::Send { to: Address::Signer(to), priority, frame });
 }

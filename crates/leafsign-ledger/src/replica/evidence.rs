@@ -3,13 +3,14 @@
 //! The heads stop every history that was rolled back. These marks reveal a rollback of the stores
 //! themselves (R1).
 
-use leafsign_protocol::{Epoch, LogPosition, Mark, Slot};
+use leafsign_protocol::{Epoch, LogPosition, Mark, Slot, is_mutant};
 
 use super::marks::{MarkLookupResult, Marks};
 use super::messages::{DiskReport, ObservedMarks, PeerStatus};
 use super::seal_cause::Loss;
 use crate::ReplicaError;
-use crate::consensus::Raft;
+use crate::consensus::{Log, Raft};
+use crate::reservations::StoreRecord;
 use crate::state::{Header, Seal};
 
 /// What the nodes of one cluster show about its committed entries.
@@ -159,6 +160,12 @@ impl LocalHistory<'_> {
     }
 }
 
+/// Returns the epoch that has claimed `record`, if it is later than the end of `log`.
+pub fn find_later_owner(log: &Log, record: &StoreRecord) -> Option<Epoch> {
+    let is_claimed = record.owner > log.get_last_ballot().term.epoch;
+    (is_claimed && !is_mutant!(OverwritesClaimedRecord)).then_some(record.owner)
+}
+
 /// Fails if `leader` serves another bootstrap's history than `origin`. No catch-up replaces that
 /// history, since this replica's disk may hold its only copy.
 pub fn check_origin(origin: Option<Epoch>, leader: &PeerStatus) -> Result<(), ReplicaError> {
@@ -174,7 +181,6 @@ pub fn check_origin(origin: Option<Epoch>, leader: &PeerStatus) -> Result<(), Re
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::consensus::Log;
     use crate::replica::fixtures::*;
     use crate::replica::messages::AnsweredMark;
 
@@ -229,6 +235,14 @@ mod tests {
             let evidence = create_evidence(&[], Some(mark));
             let verdict = Fixture::new().get_history().judge_as_leader(&evidence, |_| is_covered);
             assert_eq!(verdict.response, expected, "{mark:?}");
+        }
+    }
+
+    #[test]
+    fn finds_only_an_owner_after_the_log_s_last_epoch() {
+        for (owner, expected) in [(ORIGIN, None), (create_epoch(2), Some(create_epoch(2)))] {
+            let record = StoreRecord { owner, ..StoreRecord::default() };
+            assert_eq!(find_later_owner(&create_log(1), &record), expected);
         }
     }
 

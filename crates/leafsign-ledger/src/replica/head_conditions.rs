@@ -1,8 +1,8 @@
-//! When a head may be replaced, transferred or written by proxy, as the peers' reports show it.
+//! When a head may be written, replaced, transferred or written by proxy.
 
 use std::time::Duration;
 
-use leafsign_protocol::{Epoch, Slot, SlotSet};
+use leafsign_protocol::{Ballot, Epoch, Slot, SlotSet};
 
 use super::messages::PeerStatus;
 use super::peers::Peers;
@@ -10,6 +10,17 @@ use crate::Timing;
 use crate::consensus::Members;
 use crate::reservations::{Head, StoreLayout, compute_store_id};
 use crate::state::Header;
+
+/// Returns false for a `vote` of a generation whose stores do not hold the head yet. That generation's
+/// first entries can arrive before its placement is applied, while the head is in the stores that it has left.
+pub fn may_write_vote(
+    vote: Ballot,
+    applied_epoch: Epoch,
+    is_head_in_generation: impl Fn(u8) -> bool,
+) -> bool {
+    let generation = vote.term.epoch.get_generation();
+    generation <= applied_epoch.get_generation() || is_head_in_generation(generation)
+}
 
 /// Returns whether the cold start that has claimed `head` has failed: an earlier epoch, from
 /// `applied_epoch` on, has committed an entry well after the claim. The head then acknowledges nothing.
@@ -90,6 +101,15 @@ mod tests {
 
     fn create_peer_status() -> PeerStatus {
         create_voter_status(create_head(1, Some(create_logged_mark(0))))
+    }
+
+    #[test]
+    fn writes_the_vote_of_a_new_generation_only_to_its_stores() {
+        let epoch = Epoch::from_generation(1, 1000);
+        let vote = create_ballot(epoch, 1);
+        assert!(!may_write_vote(vote, ORIGIN, |generation| generation == 0));
+        assert!(may_write_vote(vote, ORIGIN, |generation| generation == 1));
+        assert!(may_write_vote(vote, epoch, |_| false));
     }
 
     #[test]

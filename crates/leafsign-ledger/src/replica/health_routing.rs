@@ -23,7 +23,7 @@ impl Replica {
                 Action::Run(Task::Apply(ApplyTask::LookUp { .. } | ApplyTask::TakeSnapshot))
             )
         };
-        self.pending_lookup_count += actions.iter().filter(is_lookup).count();
+        self.dispatcher.add_lookups(actions.iter().filter(is_lookup).count());
     }
 
     pub(super) fn record_finished_task(&mut self, completion: &Completion) {
@@ -31,7 +31,7 @@ impl Replica {
             Completion::Synced { .. } => self.stalls.record_progress(StalledStage::Log),
             Completion::Applied { .. } => self.stalls.record_progress(StalledStage::Applier),
             Completion::LookedUp { .. } | Completion::Snapshot(_) => {
-                self.pending_lookup_count -= 1;
+                self.dispatcher.finish_lookup();
                 self.stalls.record_progress(StalledStage::Applier)
             }
             _ => {}
@@ -42,7 +42,7 @@ impl Replica {
         let next_index = self.raft.get_log().get_next_index();
         self.stalls.record_sample(self.now.monotonic, |stage| match stage {
             StalledStage::Log => self.raft.get_durable_count() < next_index,
-            StalledStage::Applier => self.unapplied_bytes > 0 || self.pending_lookup_count > 0,
+            StalledStage::Applier => self.dispatcher.is_busy(),
             StalledStage::Commit => {
                 self.raft.is_leader() && self.raft.get_commit_count() < next_index
             }

@@ -45,6 +45,20 @@ impl KnownReplicas {
         }
     }
 
+    /// Returns whether `slots` could elect a leader, or run a cold start. `voter_slots` count only
+    /// while they lack the one replica that is being added.
+    pub fn is_group_majority(
+        &self,
+        voter_slots: SlotSet,
+        slots: impl Iterator<Item = Slot> + Clone,
+    ) -> bool {
+        let known_slots = self.get_slots();
+        let is_changing = known_slots.len() == voter_slots.len() + 1
+            && voter_slots.iter().all(|slot| known_slots.contains(slot));
+        let sets = [known_slots, self.get_generation_slots()].into_iter();
+        sets.chain(is_changing.then_some(voter_slots)).any(|set| set.has_majority(slots.clone()))
+    }
+
     /// It counts from the next [`Self::choose_latest`] on. Returns whether `replicas` may change that.
     pub fn record_report(
         &mut self,
@@ -97,6 +111,15 @@ mod tests {
         assert!(known.record_report(Slot(3), ORIGIN, create_replicas(2, &[0, 3]).into()));
         known.choose_latest(ORIGIN, Some(old.into()), Some(present));
         assert_eq!(**known.get_replicas(), create_replicas(2, &[0, 3]));
+    }
+
+    #[test]
+    fn counts_a_majority_of_the_voters_only_during_one_addition() {
+        for (known_count, expected) in [(3, true), (4, true), (5, false)] {
+            let known = KnownReplicas::new(SlotSet::from_count(known_count));
+            let slots = [Slot(0), Slot(1)].into_iter();
+            assert_eq!(known.is_group_majority(SlotSet::from_count(3), slots), expected);
+        }
     }
 
     #[test]

@@ -14,8 +14,7 @@ use super::messages::{PeerMessage, Request};
 use super::requests::Proposer;
 use super::{Action, Replica};
 use crate::ReplicaError;
-use crate::disk::find_log_version;
-use crate::state::{MIN_CLUSTER_VERSION, Reply, StateDigest};
+use crate::state::{Reply, StateDigest};
 use crate::storage::ScrubCursor;
 use crate::timing::OPERATOR_TIMEOUT;
 use crate::work::{ApplyTask, Caller, Job, LogTask, Read, Task};
@@ -182,33 +181,16 @@ impl Replica {
         self.route_scrub_event(event, actions);
     }
 
-    /// Returns whether a record that is lost with its index gets a placeholder, which release 0.4.0
-    /// cannot decode. A migration needs one to replay the log, and no earlier release opens its disks (M1).
     pub(super) fn allows_unknown_placeholders(&self) -> bool {
-        let (header, applied_count) = (&self.summary.header, self.summary.get_applied_count());
-        let is_migrating = !header.has_version_4()
-            && find_log_version(header, self.raft.get_log(), applied_count) != MIN_CLUSTER_VERSION;
-        self.is_version_5_committed() || (is_migrating && self.get_answering_version() >= 5)
-    }
-
-    /// The applied state can have version 4 only because a lost record blocks the entries before the raise.
-    fn is_version_5_committed(&self) -> bool {
-        let (log, commit_count) = (self.raft.get_log(), self.raft.get_commit_count());
-        let entries = log.iter_from(self.summary.get_applied_count());
-        let mut committed = entries.take_while(|entry| entry.mark.position.index < commit_count);
-        // A batch starts with its version.
-        self.summary.header.has_version_5()
-            || committed.any(|entry| {
-                leafsign_protocol::decode::<u32>(entry.get_payload()).is_ok_and(|it| it >= 5)
-            })
+        self.create_version_view().allows_unknown_placeholders(self.get_answering_version())
     }
 
     /// Returns the offset below which the scrub discards the checksum of a span that no peer supplies.
     /// Release 0.4.0 would use the copy of such a span without a verification.
     fn get_unverified_prefix_len(&self) -> u64 {
         let peer_slots = self.peers.list_answering(self.now.monotonic).map(|peer| peer.get_slot());
-        let verifies_prefix =
-            self.is_version_5_committed() || self.find_common_version() >= Some(5);
+        let verifies_prefix = self.create_version_view().is_version_5_committed()
+            || self.find_common_version() >= Some(5);
         match verifies_prefix && self.is_group_majority(peer_slots.chain([self.config.slot])) {
             true => self.get_unanchored_len(),
             false => 0,

@@ -84,11 +84,7 @@ impl Replica {
 
     /// Returns whether `slots` could elect a leader, or run a cold start.
     pub(super) fn is_group_majority(&self, slots: impl Iterator<Item = Slot> + Clone) -> bool {
-        let (known_slots, voter_slots) = (self.known_replicas.get_slots(), self.get_voter_slots());
-        let is_changing = known_slots.len() == voter_slots.len() + 1
-            && voter_slots.iter().all(|slot| known_slots.contains(slot));
-        let sets = [known_slots, self.known_replicas.get_generation_slots()].into_iter();
-        sets.chain(is_changing.then_some(voter_slots)).any(|set| set.has_majority(slots.clone()))
+        self.known_replicas.is_group_majority(self.get_voter_slots(), slots)
     }
 
     /// Returns whether this replica is being removed, and so must give up its signers and the lead.

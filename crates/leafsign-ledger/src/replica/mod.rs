@@ -9,11 +9,13 @@
 //! The components own their state and return events. The `*routing` modules pass events between
 //! them, and contain no safety rule.
 
+mod awaited_epoch;
 mod backlog;
 mod catch_up_routing;
 mod completions;
 mod confirmations;
 mod copies;
+mod dispatcher;
 mod eligibility;
 mod entry_times;
 mod evidence;
@@ -29,6 +31,7 @@ mod incarnation_routing;
 mod io;
 mod jitter;
 mod job_queues;
+mod job_routing;
 mod key_builds;
 mod known_replicas;
 mod leader;
@@ -42,6 +45,7 @@ mod messages;
 mod operator;
 mod outage_routing;
 mod peer_routing;
+mod peer_status;
 mod peers;
 mod phase;
 mod placement;
@@ -49,6 +53,7 @@ mod prefix_routing;
 mod proposal_queue;
 mod query_queue;
 mod query_routing;
+mod readiness;
 mod recovery;
 mod recovery_routing;
 mod request_routing;
@@ -69,6 +74,7 @@ mod stores;
 #[cfg(test)]
 mod tests;
 mod timers;
+mod version_view;
 mod versions;
 mod witnesses;
 
@@ -78,8 +84,10 @@ use std::time::Duration;
 use leafsign_protocol::operator::StalledStage;
 use leafsign_protocol::{Address, Ballot, Priority, ReplicaId, Slot, encode};
 
+use self::awaited_epoch::AwaitedEpoch;
 use self::backlog::Backlog;
 use self::confirmations::Confirmations;
+use self::dispatcher::ApplyDispatcher;
 use self::eligibility::QuorumEligibility;
 use self::entry_times::EntryTimes;
 use self::history_copy::HistoryCopy;
@@ -93,8 +101,7 @@ use self::maintenance::{
     Checkpoints, DiskMonitor, Exports, LeafReviews, LogErasure, PrefixVerification, Scrub,
 };
 use self::marks::Marks;
-use self::messages::{MAX_ENTRY_BYTES, PeerFrame, PeerMessage};
-use self::operator::AwaitedEpoch;
+use self::messages::{PeerFrame, PeerMessage};
 use self::peers::Peers;
 use self::phase::Phase;
 use self::placement::LeaderPlacement;
@@ -113,9 +120,6 @@ use crate::timing::{
 use crate::work::{AppliedSummary, ApplyTask, Job, LogTask, Read, Task};
 use crate::{ReplicaConfig, ReplicaError};
 
-/// Bytes of entries in one task of the applier, so that the leader's lookups run between tasks.
-const MAX_APPLY_BYTES: usize = MAX_ENTRY_BYTES / 2;
-
 #[derive(Clone, Debug)]
 pub struct Replica {
     config: Arc<ReplicaConfig>,
@@ -128,14 +132,9 @@ pub struct Replica {
     raft: Raft,
     /// The applied state, as of the applier's last completion.
     summary: AppliedSummary,
-    /// The count of entries given to the applier.
-    dispatched_count: u64,
-    /// The bytes of those that it has not applied yet.
-    unapplied_bytes: usize,
+    dispatcher: ApplyDispatcher,
     /// The earliest time at which a blocked applier drops its entries again.
     next_entry_drop_at: Duration,
-    /// The lookups and the snapshots that the applier has not finished.
-    pending_lookup_count: usize,
     stalls: StallMonitor,
     entry_times: EntryTimes,
     /// When this process last learned of a commit, or that nothing waits for one.
@@ -195,10 +194,8 @@ impl Replica {
             phase: Phase::Following,
             timers: Timers::default(),
             raft,
-            dispatched_count: summary.get_applied_count(),
-            unapplied_bytes: 0,
+            dispatcher: ApplyDispatcher::new(summary.get_applied_count()),
             next_entry_drop_at: now.monotonic,
-            pending_lookup_count: 0,
             stalls: StallMonitor::new(now.monotonic, config.timing.get_commit_timeout()),
             entry_times: EntryTimes::default(),
             scrub: Scrub::new(now.monotonic, now.entropy, summary.archive_len),
@@ -489,25 +486,12 @@ impl Replica {
     }
 
     fn dispatch_committed_entries(&mut self, actions: &mut Vec<Action>) {
-        if self.dispatched_count >= self.raft.get_commit_count() || self.awaits_resumption() {
+        let commit_count = self.raft.get_commit_count();
+        if !self.dispatcher.has_undispatched_entries(commit_count) || self.awaits_resumption() {
             return;
         }
         self.remove_suspended_copy(actions);
-        let (log, commit_count) = (self.raft.get_log(), self.raft.get_commit_count());
-        while self.dispatched_count < commit_count {
-            let (mut entries, mut byte_count) = (Vec::new(), 0);
-            for entry in log
-                .iter_from(self.dispatched_count)
-                .take((commit_count - self.dispatched_count) as usize)
-            {
-                byte_count += entry.bytes.len();
-                entries.push(entry.clone());
-                if byte_count >= MAX_APPLY_BYTES {
-                    break;
-                }
-            }
-            self.dispatched_count += entries.len() as u64;
-            self.unapplied_bytes += byte_count;
+        while let Some(entries) = self.dispatcher.take_entries(self.raft.get_log(), commit_count) {
             actions.push(Action::Run(Task::Apply(ApplyTask::Apply(entries))));
         }
     }
@@ -550,29 +534,29 @@ impl Replica {
         actions: &mut Vec<Action>,
         access: impl FnOnce(&mut Leader, &mut leader::Context<'_>) -> T,
     ) -> Option<T> {
-        let Self {
-            phase: Phase::Leading(leader),
-            config,
-            raft,
-            summary,
-            stores,
-            proposal_queue,
-            revocations,
-            ..
-        } = self
-        else {
-            return None;
-        };
-        let mut context = leader::Context {
-            config,
-            raft,
-            summary,
-            stores,
-            proposal_queue,
-            revoked_certificates: revocations.get_revoked(),
-            actions,
-        };
+        let (Phase::Leading(leader), mut context) = self.split_phase(actions) else { return None };
         context.raft.is_leader().then(|| access(leader, &mut context))
+    }
+
+    /// Borrows the phase, and separately the parts of the replica that a leader uses.
+    fn split_phase<'a>(
+        &'a mut self,
+        actions: &'a mut Vec<Action>,
+    ) -> (&'a mut Phase, leader::Context<'a>) {
+        let Self { phase, config, raft, summary, stores, proposal_queue, revocations, .. } = self;
+        let revoked_certificates = revocations.get_revoked();
+        (
+            phase,
+            leader::Context {
+                config,
+                raft,
+                summary,
+                stores,
+                proposal_queue,
+                revoked_certificates,
+                actions,
+            },
+        )
     }
 
     /// Returns false, and starts nothing, if the read's queue is full.

@@ -1,14 +1,13 @@
 //! Requests from operators' commands, and from peers that copy a checkpoint.
 
-use std::time::Duration;
-
 use leafsign_protocol::operator::{
     MigrationOptions, MoveOptions, OperatorCertificate, OperatorError, OperatorFrame, OperatorId,
     OperatorReply, OperatorReplyFrame, OperatorRequest,
 };
 use leafsign_protocol::signer::Readiness;
-use leafsign_protocol::{Address, Appended, Epoch, Priority, RELEASE, decode, encode};
+use leafsign_protocol::{Address, Appended, Epoch, Mark, Priority, RELEASE, decode, encode};
 
+use super::awaited_epoch::AwaitedEpoch;
 use super::leader::{REMOVED_STORES_LOST, REVOKED_CERTIFICATE, UNFINISHED_UPGRADE};
 use super::marks::MarkLookupResult;
 use super::messages::{PeerMessage, Request};
@@ -16,17 +15,8 @@ use super::recovery::{MigrationRequest, Recovery};
 use super::requests::Proposer;
 use super::{Action, Replica};
 use crate::reservations::StoreLayout;
-use crate::timing::{NODE_TIMEOUT, OPERATOR_TIMEOUT};
+use crate::timing::OPERATOR_TIMEOUT;
 use crate::work::{Caller, Read, StatusRecipient};
-
-/// An operator's request that is answered once its epoch serves.
-#[derive(Clone, Debug)]
-pub struct AwaitedEpoch {
-    caller: Caller,
-    epoch: Epoch,
-    reply: OperatorReply,
-    deadline: Duration,
-}
 
 impl Replica {
     /// `certificate` is `None` for a peer.
@@ -34,123 +24,72 @@ impl Replica {
         &mut self,
         address: Address,
         certificate: Option<OperatorCertificate>,
-        frame: OperatorFrame,
+        OperatorFrame { sequence, request }: OperatorFrame,
         actions: &mut Vec<Action>,
     ) {
-        let (caller, is_peer) =
-            (Caller { address, sequence: frame.sequence }, matches!(address, Address::Replica(_)));
-        if let Some(certificate) = &certificate
-            && let Some(cause) =
-                certificate.rights.find_refusal(&frame.request, self.needs_migration())
-        {
-            return self.answer_caller(caller, Err(OperatorError::Refused(cause.into())), actions);
-        }
-        if certificate
-            .as_ref()
-            .is_some_and(|it| self.is_revoked(&it.id) || self.is_revoked_by_peer(it))
-        {
-            let error = OperatorError::Refused(REVOKED_CERTIFICATE.into());
-            return self.answer_caller(caller, Err(error), actions);
-        }
-        let OperatorCertificate { id, issue_time_ms, wire_version, .. } =
-            certificate.unwrap_or_default();
-        let certificate = OperatorId { id, issue_time_ms };
-        let is_started = match frame.request {
-            // A command of wire version 5 cannot read the state or the archive of cluster version 5.
-            OperatorRequest::GetCheckpoint { .. }
-                if self.summary.header.has_version_5() && wire_version == Some(5) =>
-            {
-                let error = OperatorError::Refused(format!(
-                    "the ledger has cluster version {}, which this command cannot back up; upgrade it to release {RELEASE}",
-                    self.summary.header.cluster_version
-                ));
-                return self.answer_caller(caller, Err(error), actions);
-            }
-            OperatorRequest::GetCheckpoint { base } if is_peer => {
-                self.is_replicating() && self.start_read(Read::Export { caller, base }, actions)
-            }
-            OperatorRequest::GetCheckpoint { .. } if self.is_partial() => {
-                let error = self.create_unavailable("is not a full copy of the history yet");
-                return self.answer_caller(caller, Err(error), actions);
-            }
-            // A replica that is not ready may lag, or hold a history that a restore has replaced.
+        let caller = Caller { address, sequence };
+        let result = match certificate {
+            Some(certificate) => self.start_command(caller, certificate, request, actions),
+            None => Ok(self.start_copy_read(caller, request, actions)),
+        };
+        let error = match result {
+            Ok(true) => return,
+            Ok(false) => self.create_unavailable("is not ready for this request"),
+            Err(error) => error,
+        };
+        self.answer_caller(caller, Err(error), actions);
+    }
+
+    /// Returns whether `request` reads a checkpoint or the archive, and has started.
+    fn start_copy_read(
+        &mut self,
+        caller: Caller,
+        request: OperatorRequest,
+        actions: &mut Vec<Action>,
+    ) -> bool {
+        match request {
+            _ if !self.is_replicating() => false,
             OperatorRequest::GetCheckpoint { base } => {
-                self.get_readiness() == Readiness::Ready && self.request_backup(caller, base)
+                self.start_read(Read::Export { caller, base }, actions)
             }
-            OperatorRequest::ReadChunk(request) => {
-                self.is_replicating() && self.read_chunk(caller, request, actions)
-            }
+            OperatorRequest::ReadChunk(request) => self.read_chunk(caller, request, actions),
             OperatorRequest::ReadArchive { checkpoint, offset, end } => {
-                self.is_replicating()
-                    && self.start_read(
-                        Read::Archive { caller, checkpoint, range: offset..end },
-                        actions,
-                    )
+                self.start_read(Read::Archive { caller, checkpoint, range: offset..end }, actions)
             }
-            _ if is_peer => false,
+            _ => false,
+        }
+    }
+
+    /// Returns true if `request` is answered or has started, and false if this replica is not ready for it.
+    fn start_command(
+        &mut self,
+        caller: Caller,
+        certificate: OperatorCertificate,
+        request: OperatorRequest,
+        actions: &mut Vec<Action>,
+    ) -> Result<bool, OperatorError> {
+        self.authorize_command(&certificate, &request)
+            .map_err(|cause| OperatorError::Refused(cause.into()))?;
+        let OperatorCertificate { id, issue_time_ms, wire_version, .. } = certificate;
+        let certificate = OperatorId { id, issue_time_ms };
+        let is_dry_run = matches!(request, OperatorRequest::PlanRestore(_));
+        match request {
+            OperatorRequest::GetCheckpoint { base } => {
+                return self.start_backup(caller, base, wire_version);
+            }
+            OperatorRequest::ReadChunk(_) | OperatorRequest::ReadArchive { .. } => {
+                return Ok(self.start_copy_read(caller, request, actions));
+            }
             OperatorRequest::ReadHistory(bytes) => {
-                self.summary.header.has_version_5()
-                    && decode(&bytes).is_ok_and(|it| self.read_history(caller, it, actions))
+                return Ok(self.summary.header.has_version_5()
+                    && decode(&bytes).is_ok_and(|it| self.read_history(caller, it, actions)));
             }
             OperatorRequest::GetStatus => {
-                return self.describe_status(StatusRecipient::Operator(caller), actions);
+                self.describe_status(StatusRecipient::Operator(caller), actions)
             }
-            OperatorRequest::GetLinks | OperatorRequest::ReloadKeyEncryptionKey => false,
-            OperatorRequest::AcceptArchive => return self.accept_prefix(caller, actions),
-            OperatorRequest::GetReceipt
-            | OperatorRequest::PlanRestoreWithReceipt
-            | OperatorRequest::PrepareRestoreWithReceipt
-            | OperatorRequest::RetireStore => {
-                let cause =
-                    format!("this command is of an earlier release; run that of release {RELEASE}");
-                return self.answer_caller(caller, Err(OperatorError::Refused(cause)), actions);
-            }
-            OperatorRequest::RecordBackup { checkpoint, wall_time_ms } => {
-                let request =
-                    Request::RecordBackup { index: checkpoint.position.index, wall_time_ms };
-                self.marks.classify(self.raft.get_log(), &checkpoint) == MarkLookupResult::Contained
-                    && self.propose_for(caller, request)
-            }
-            request @ (OperatorRequest::RefillStores { .. }
-            | OperatorRequest::MoveStores { .. }
-            | OperatorRequest::DeclareStoreDestroyed { .. }) => {
-                match self.create_store_request(request, certificate) {
-                    Ok(request) => self.propose_for(caller, request),
-                    Err(cause) => {
-                        let error = OperatorError::Refused(cause);
-                        return self.answer_caller(caller, Err(error), actions);
-                    }
-                }
-            }
-            OperatorRequest::ChangeAdminTokens { operation_id, change } => {
-                let request = Request::ChangeAdminTokens { operation_id, change, certificate };
-                self.get_readiness() == Readiness::Ready && self.propose_for(caller, request)
-            }
-            OperatorRequest::AcceptLostRecords { ranges } => {
-                self.summary.header.has_version_5()
-                    && self.get_readiness() == Readiness::Ready
-                    && self.propose_for(caller, Request::AcceptLostRecords { ranges, certificate })
-            }
-            OperatorRequest::ChangeReplicas(_)
-                if self.is_committing() && self.summary.header.cluster_version == 4 =>
-            {
-                let cause = "the replicas can change only from cluster version 5 on; finish the upgrade first";
-                return self.answer_caller(
-                    caller,
-                    Err(OperatorError::Refused(cause.into())),
-                    actions,
-                );
-            }
-            OperatorRequest::ChangeReplicas(change) => {
-                self.get_readiness() == Readiness::Ready
-                    && self.propose_for(caller, Request::ChangeReplicas { change, certificate })
-            }
+            OperatorRequest::AcceptArchive => self.accept_prefix(caller, actions),
             OperatorRequest::Bootstrap { admin_token_hash } => {
-                return self.request_recovery(
-                    caller,
-                    Recovery::Bootstrap { admin_token_hash },
-                    actions,
-                );
+                self.request_recovery(caller, Recovery::Bootstrap { admin_token_hash }, actions)
             }
             OperatorRequest::RecoverNothingLost { take_over, accepted_key_losses, migration } => {
                 let MigrationOptions { abandoned_replicas, former_stores } = migration.0;
@@ -161,42 +100,104 @@ impl Replica {
                     abandoned_replicas,
                     former_stores,
                 };
-                return self.confirm_nothing_lost(caller, request, actions);
+                self.confirm_nothing_lost(caller, request, actions)
             }
-            OperatorRequest::PlanRestore(request) => {
-                return self.request_recovery(
-                    caller,
-                    Recovery::Restore {
-                        request,
-                        is_dry_run: true,
-                        certificate: certificate.into(),
-                    },
-                    actions,
-                );
-            }
-            OperatorRequest::PrepareRestore(request) => {
-                return self.request_recovery(
-                    caller,
-                    Recovery::Restore {
-                        request,
-                        is_dry_run: false,
-                        certificate: certificate.into(),
-                    },
-                    actions,
-                );
+            OperatorRequest::PlanRestore(request) | OperatorRequest::PrepareRestore(request) => {
+                let restore =
+                    Recovery::Restore { request, is_dry_run, certificate: certificate.into() };
+                self.request_recovery(caller, restore, actions)
             }
             OperatorRequest::CommitRestore { epoch } => {
                 self.adopt_peer_revocations();
-                return self.commit_restore(caller, epoch, actions);
+                self.commit_restore(caller, epoch, actions)
             }
-        };
-        if !is_started {
-            self.answer_caller(
-                caller,
-                Err(self.create_unavailable("is not ready for this request")),
-                actions,
-            );
+            request => {
+                let proposal =
+                    self.create_proposal(request, certificate).map_err(OperatorError::Refused)?;
+                return Ok(proposal.is_some_and(|proposal| self.propose_for(caller, proposal)));
+            }
         }
+        Ok(true)
+    }
+
+    fn authorize_command(
+        &self,
+        certificate: &OperatorCertificate,
+        request: &OperatorRequest,
+    ) -> Result<(), &'static str> {
+        certificate.rights.find_refusal(request, self.needs_migration()).map_or(Ok(()), Err)?;
+        match self.is_revoked(&certificate.id) || self.is_revoked_by_peer(certificate) {
+            true => Err(REVOKED_CERTIFICATE),
+            false => Ok(()),
+        }
+    }
+
+    fn start_backup(
+        &mut self,
+        caller: Caller,
+        base: Option<Mark>,
+        wire_version: Option<u32>,
+    ) -> Result<bool, OperatorError> {
+        // A command of wire version 5 cannot read the state or the archive of cluster version 5.
+        if self.summary.header.has_version_5() && wire_version == Some(5) {
+            return Err(OperatorError::Refused(format!(
+                "the ledger has cluster version {}, which this command cannot back up; upgrade it to release {RELEASE}",
+                self.summary.header.cluster_version
+            )));
+        }
+        if self.is_partial() {
+            return Err(self.create_unavailable("is not a full copy of the history yet"));
+        }
+        // A replica that is not ready may lag, or hold a history that a restore has replaced.
+        Ok(self.get_readiness() == Readiness::Ready && self.request_backup(caller, base))
+    }
+
+    /// Returns the proposal for a command that changes the log, `None` if this replica is not ready for
+    /// it, or why it is refused.
+    fn create_proposal(
+        &mut self,
+        request: OperatorRequest,
+        certificate: OperatorId,
+    ) -> Result<Option<Request>, String> {
+        let is_ready = self.get_readiness() == Readiness::Ready;
+        Ok(match request {
+            OperatorRequest::RecordBackup { checkpoint, wall_time_ms } => {
+                let result = self.marks.classify(self.raft.get_log(), &checkpoint);
+                let request =
+                    Request::RecordBackup { index: checkpoint.position.index, wall_time_ms };
+                (result == MarkLookupResult::Contained).then_some(request)
+            }
+            OperatorRequest::RefillStores { .. }
+            | OperatorRequest::MoveStores { .. }
+            | OperatorRequest::DeclareStoreDestroyed { .. } => {
+                Some(self.create_store_request(request, certificate)?)
+            }
+            OperatorRequest::ChangeAdminTokens { operation_id, change } => {
+                is_ready.then_some(Request::ChangeAdminTokens { operation_id, change, certificate })
+            }
+            OperatorRequest::AcceptLostRecords { ranges } => (is_ready
+                && self.summary.header.has_version_5())
+            .then_some(Request::AcceptLostRecords { ranges, certificate }),
+            OperatorRequest::ChangeReplicas(_)
+                if self.is_committing() && self.summary.header.cluster_version == 4 =>
+            {
+                let cause = "the replicas can change only from cluster version 5 on; finish the upgrade first";
+                return Err(cause.into());
+            }
+            OperatorRequest::ChangeReplicas(change) => {
+                is_ready.then_some(Request::ChangeReplicas { change, certificate })
+            }
+            OperatorRequest::GetReceipt
+            | OperatorRequest::PlanRestoreWithReceipt
+            | OperatorRequest::PrepareRestoreWithReceipt
+            | OperatorRequest::RetireStore => {
+                return Err(format!(
+                    "this command is of an earlier release; run that of release {RELEASE}"
+                ));
+            }
+            // The process answers `GetLinks` and `ReloadKeyEncryptionKey` before they reach the replica.
+            _ => None,
+        })
     }
 
     pub(super) fn answer_caller(
@@ -236,50 +237,28 @@ impl Replica {
         epoch: Epoch,
         reply: OperatorReply,
     ) {
-        self.awaited_epoch = Some(AwaitedEpoch {
-            caller,
-            epoch,
-            reply,
-            deadline: self.now.monotonic + OPERATOR_TIMEOUT,
-        });
+        self.awaited_epoch =
+            Some(AwaitedEpoch { caller, epoch, reply, started_at: self.now.monotonic });
     }
 
     pub(super) fn answer_awaited_epoch(&mut self, actions: &mut Vec<Action>) {
-        let Some(&AwaitedEpoch { epoch, deadline, ref reply, .. }) = self.awaited_epoch.as_ref()
+        let Some(awaited @ &AwaitedEpoch { caller, epoch, .. }) = self.awaited_epoch.as_ref()
         else {
             return;
         };
-        let applied_epoch = self.summary.header.epoch;
-        // A coordinator that cannot use its own head is not ready, although the ledger serves.
+        let (now, applied_epoch) = (self.now.monotonic, self.summary.header.epoch);
         let is_served_by_peers = self.is_committing()
-            && (self.peers.list_statuses(self.now.monotonic))
+            && self
+                .peers
+                .list_statuses(now)
                 .any(|status| status.is_ready && status.vote.term.epoch == epoch)
             && !(self.raft.has_head() && self.raft.is_voter());
-        let refusal = match self.get_readiness() {
-            _ if applied_epoch > epoch => Some(format!(
-                "a later cold start, of epoch {applied_epoch}, came before epoch {epoch} served; check `leafsign cluster status`"
-            )),
-            Readiness::Ready if applied_epoch == epoch => None,
-            Readiness::NotReady if applied_epoch == epoch && is_served_by_peers => None,
-            Readiness::Sealed(cause)
-                if self.now.monotonic + OPERATOR_TIMEOUT > deadline + 2 * NODE_TIMEOUT =>
-            {
-                Some(format!("the ledger is sealed again before epoch {epoch} served: {cause}"))
-            }
-            // After a restore, the peers may copy the whole archive. The caller has its own timeout.
-            _ if matches!(reply, OperatorReply::Done) => return,
-            _ if self.now.monotonic > deadline => Some(format!(
-                "epoch {epoch} did not serve within {OPERATOR_TIMEOUT:?}; check `leafsign cluster status`"
-            )),
-            _ => return,
-        };
-        let AwaitedEpoch { caller, reply, .. } =
-            self.awaited_epoch.take().expect("an epoch is awaited");
-        self.answer_caller(
-            caller,
-            refusal.map_or(Ok(reply), |cause| Err(OperatorError::Refused(cause))),
-            actions,
-        );
+        if let Some(result) =
+            awaited.find_answer(now, applied_epoch, self.get_readiness(), is_served_by_peers)
+        {
+            self.awaited_epoch = None;
+            self.answer_caller(caller, result, actions);
+        }
     }
 
     /// Returns the proposal for a command on the stores, or why it is refused.

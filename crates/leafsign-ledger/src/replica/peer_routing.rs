@@ -9,10 +9,6 @@ use super::{Action, Replica};
 use crate::consensus::{Message, Regions};
 use crate::work::Read;
 
-/// A follower drops appends while more entries, or more bytes, wait for its applier.
-const MAX_UNAPPLIED_COUNT: u64 = 4096;
-pub(super) const MAX_UNAPPLIED_BYTES: usize = 64 << 20;
-
 impl Replica {
     pub(super) fn handle_peer_frame(
         &mut self,
@@ -63,10 +59,7 @@ impl Replica {
             _ if clock_offset_ms.is_some() => {}
             PeerMessage::Status(_) => {}
             PeerMessage::Consensus(message) | PeerMessage::ConsensusVote(message) => {
-                let is_backlogged = self.dispatched_count - self.summary.get_applied_count()
-                    > MAX_UNAPPLIED_COUNT
-                    || self.unapplied_bytes > MAX_UNAPPLIED_BYTES;
-                if self.is_replicating() && !(is_data && is_backlogged) {
+                if self.is_replicating() && !(is_data && self.dispatcher.is_backlogged()) {
                     self.raft.handle_message(now, sender, message);
                 }
             }
@@ -125,9 +118,7 @@ impl Replica {
     }
 
     pub(super) fn measure_backlog(&mut self) {
-        let applied_count = self.summary.get_applied_count();
-        let entries = self.raft.get_log().iter_from(applied_count);
-        let unapplied = entries.take((self.dispatched_count - applied_count) as usize);
+        let unapplied = self.dispatcher.list_unapplied(self.raft.get_log());
         let byte_counts = std::iter::once(self.proposal_queue.get_byte_count())
             .chain(unapplied.map(|entry| entry.bytes.len()));
         self.backlog.record_queue(self.now.monotonic, byte_counts);

@@ -1,15 +1,16 @@
 //! Routes events between the stores, Raft and the leader.
 
-use leafsign_protocol::{Epoch, Slot, is_mutant};
+use leafsign_protocol::Slot;
 
+use super::evidence::find_later_owner;
 use super::head_conditions::{
-    can_spare_vote, has_later_stores, has_placed_head, is_claim_obsolete,
+    can_spare_vote, has_later_stores, has_placed_head, is_claim_obsolete, may_write_vote,
 };
 use super::messages::HeadAccess;
 use super::timers::Timer;
 use super::{Action, Replica, create_id};
-use crate::consensus::{Log, Permissions};
-use crate::reservations::{HeadEvent, StoreRecord};
+use crate::consensus::Permissions;
+use crate::reservations::HeadEvent;
 use crate::state::Seal;
 
 impl Replica {
@@ -56,14 +57,10 @@ impl Replica {
 
     /// Starts the operations on the stores that are due. Call it last in a poll.
     pub(super) fn advance_stores(&mut self, actions: &mut Vec<Action>) {
-        // A generation's first entries can arrive before its placement is applied, while the head is
-        // still the one in the stores that it has left.
-        let is_placed = |generation| {
-            generation <= self.summary.header.epoch.get_generation()
-                || self.stores.is_head_in_generation(generation)
-        };
+        let is_in_generation = |generation| self.stores.is_head_in_generation(generation);
         let update = (self.raft.get_head_update()).filter(|update| {
-            self.is_replicating() && is_placed(update.vote.term.epoch.get_generation())
+            self.is_replicating()
+                && may_write_vote(update.vote, self.summary.header.epoch, is_in_generation)
         });
         let new_id = create_id(self.config.slot, self.create_nonce());
         // H10 counts an unconfirmed head by the store in which it was adopted.
@@ -148,10 +145,4 @@ impl Replica {
             None => {}
         }
     }
-}
-
-/// Returns the epoch that has claimed `record`, if it is later than the end of `log`.
-pub(super) fn find_later_owner(log: &Log, record: &StoreRecord) -> Option<Epoch> {
-    let is_claimed = record.owner > log.get_last_ballot().term.epoch;
-    (is_claimed && !is_mutant!(OverwritesClaimedRecord)).then_some(record.owner)
 }

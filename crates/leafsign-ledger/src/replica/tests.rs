@@ -5,8 +5,8 @@ use std::sync::Arc;
 use leafsign_protocol::signer::ReplicaMessage;
 use leafsign_protocol::{Ballot, KeyId, Priority, ReplicaId, Slot, Term, TreeId};
 
+use super::dispatcher::MAX_UNAPPLIED_BYTES;
 use super::messages::{PeerFrame, PeerMessage};
-use super::peer_routing::MAX_UNAPPLIED_BYTES;
 use super::{Action, Input, Now, Replica};
 use crate::consensus::{Entry, Message};
 use crate::disk::Disk;

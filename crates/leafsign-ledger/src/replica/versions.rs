@@ -4,8 +4,7 @@ use leafsign_protocol::operator::{OperatorReply, PartialCheckpoint};
 
 use super::Replica;
 use super::recovery::CatchUp;
-use crate::disk::find_log_version;
-use crate::state::MIN_CLUSTER_VERSION;
+use super::version_view::VersionView;
 
 impl Replica {
     /// Ends the archive of a checkpoint for release 0.4.0 before the records that it would take for damage.
@@ -23,11 +22,17 @@ impl Replica {
         }
     }
 
-    /// Returns whether this replica's log ends below [`MIN_CLUSTER_VERSION`]. Such a replica votes,
-    /// follows and copies, but never campaigns.
+    pub(super) fn create_version_view(&self) -> VersionView<'_> {
+        VersionView {
+            header: &self.summary.header,
+            log: self.raft.get_log(),
+            applied_count: self.summary.get_applied_count(),
+            commit_count: self.raft.get_commit_count(),
+        }
+    }
+
     pub(super) fn needs_migration(&self) -> bool {
-        let (header, applied_count) = (&self.summary.header, self.summary.get_applied_count());
-        find_log_version(header, self.raft.get_log(), applied_count) < MIN_CLUSTER_VERSION
+        self.create_version_view().needs_migration()
     }
 
     /// Returns the highest cluster version that every slot supports, if all answer.
