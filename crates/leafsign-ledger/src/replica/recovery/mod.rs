@@ -3,6 +3,8 @@
 mod bootstrap;
 mod catch_up;
 mod claims;
+#[cfg(test)]
+mod claims_tests;
 mod cold_start;
 mod coordinator;
 mod diagnosis;
