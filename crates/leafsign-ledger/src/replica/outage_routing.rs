@@ -55,6 +55,9 @@ impl Replica {
             if let Some(records) = cold_start.find_records() {
                 self.outage.set_configured_records(records);
             }
+        } else {
+            let (objects, urls) = (self.stores.get_objects(), &self.config.reservation_stores);
+            self.outage.refresh_configured_records(now, objects, urls);
         }
         let slots = (self.config.slot, self.list_participants().choose_coordinator());
         let (peers, duration) =

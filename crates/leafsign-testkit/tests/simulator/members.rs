@@ -57,24 +57,6 @@ fn keeps_the_promises_through_random_changes_under_random_faults() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a lost machine blocks a move and its own removal")]
-fn known_issue_removes_a_replica_that_is_lost_during_a_move() {
-    assert_passes(&create_member_settings(), |world| {
-        stall_change(world, 2, "stores.Joint", vec![3, 4, 5], 1000)?;
-        kill(world, list_nodes(2..3), FAULT_DURATION_MS);
-        world.run_for(20_000)?;
-        keep_signing(world, 300)?;
-        let reply = world.start_change(ReplicaChange::Remove { slot: Slot(2) })?;
-        assert!(
-            !format!("{reply:?}").contains("a move of the stores is unfinished"),
-            "known issue: a lost machine blocks a move and its own removal"
-        );
-        reply.expect("the removal starts");
-        world.wait_for_members(SlotSet::from_count(2))
-    });
-}
-
-#[test]
 fn signs_with_each_count_from_six_down_to_one() {
     assert_passes(&create_member_settings(), |world| {
         world.start_workload();
@@ -191,29 +173,68 @@ fn reports_no_seal_for_a_partition_between_two_voters_beside_a_new_replica() {
     });
 }
 
-/// The disk of slot 0 has removed both peers, and only the configured stores list them again.
+/// Leaves slot 0 with a disk that has removed both peers, and the peers with empty disks. Only the records
+/// of a later generation, in the configured stores 3 to 5, list all three.
+fn restore_disk_from_before_a_generation(world: &mut World) -> Outcome {
+    (1..3).try_for_each(|slot| remove_replica(world, slot))?;
+    world.run_for(12_000)?;
+    world.inject_fault(Fault::TakeSnapshot);
+    kill(world, list_replicas(world), 0);
+    world.inject_fault(Fault::EraseDisks((0..3).map(NodeId::Store).collect()));
+    replace_disks(world, 2, 0)?;
+    start_generation(world)?;
+    replace_disks(world, 2, 0)?;
+    world.inject_fault(Fault::RestoreDisks { nodes: list_nodes(0..1), snapshot: 0 });
+    world.configure_stores(2);
+    kill(world, list_nodes(0..1), 0);
+    Ok(())
+}
+
+/// Returns whether a running replica knows other replicas than the slots 0 to 2.
+fn has_other_replicas(world: &World) -> bool {
+    let mut memberships = world.list_statuses().filter_map(|it| it.membership.0.as_ref());
+    memberships.any(|it| it.replicas.slots != SlotSet::from_count(3))
+}
+
 #[test]
 fn reports_a_seal_if_the_records_of_a_later_generation_list_removed_replicas() {
     assert_passes(&create_member_settings(), |world| {
-        (1..3).try_for_each(|slot| remove_replica(world, slot))?;
-        world.run_for(12_000)?;
-        world.inject_fault(Fault::TakeSnapshot);
-        kill(world, list_replicas(world), 0);
-        world.inject_fault(Fault::EraseDisks((0..3).map(NodeId::Store).collect()));
-        replace_disks(world, 2, 0)?;
-        start_generation(world)?;
-        replace_disks(world, 2, 0)?;
-        world.inject_fault(Fault::RestoreDisks { nodes: list_nodes(0..1), snapshot: 0 });
-        world.configure_stores(2);
-        kill(world, list_nodes(0..1), 0);
+        restore_disk_from_before_a_generation(world)?;
         world.run_for(5000)?;
-        let has_other_replicas = |world: &World| {
-            let mut memberships = world.list_statuses().filter_map(|it| it.membership.0.as_ref());
-            memberships.any(|it| it.replicas.slots != SlotSet::from_count(3))
-        };
         assert!(!world.run_until(2000, has_other_replicas)?, "a replica ignores the records");
         wait_for_seal(world)?;
         recover_restored(world)?;
         keep_signing(world, 300)
+    });
+}
+
+#[test]
+fn forgets_the_silent_replicas_of_records_whose_stores_are_emptied() {
+    assert_passes(&create_member_settings(), |world| {
+        restore_disk_from_before_a_generation(world)?;
+        kill(world, list_nodes(1..6), FAULT_DURATION_MS);
+        world.run_for(5000)?;
+        assert!(!world.run_until(2000, has_other_replicas)?, "the replica ignores the records");
+        world.inject_fault(Fault::EraseDisks((3..6).map(NodeId::Store).collect()));
+        assert!(world.run_until(3000, has_other_replicas)?, "the replica keeps the lost records");
+        wait_for_seal(world).map(drop)
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lost machine blocks a move and its own removal")]
+fn known_issue_removes_a_replica_that_is_lost_during_a_move() {
+    assert_passes(&create_member_settings(), |world| {
+        stall_change(world, 2, "stores.Joint", vec![3, 4, 5], 1000)?;
+        kill(world, list_nodes(2..3), FAULT_DURATION_MS);
+        world.run_for(20_000)?;
+        keep_signing(world, 300)?;
+        let reply = world.start_change(ReplicaChange::Remove { slot: Slot(2) })?;
+        assert!(
+            !format!("{reply:?}").contains("a move of the stores is unfinished"),
+            "known issue: a lost machine blocks a move and its own removal"
+        );
+        reply.expect("the removal starts");
+        world.wait_for_members(SlotSet::from_count(2))
     });
 }

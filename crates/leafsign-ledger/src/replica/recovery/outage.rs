@@ -11,7 +11,8 @@ use crate::Timing;
 use crate::replica::messages::PeerStatus;
 use crate::replica::peers::Peer;
 use crate::replica::seal_cause::SealCause;
-use crate::reservations::{Head, StoreRecord};
+use crate::reservations::{Content, Head, Objects, RecordSet, StoreRecord};
+use crate::timing::HEAD_READ_INTERVAL;
 
 #[derive(Clone, Debug, Default)]
 pub struct OutageMonitor {
@@ -83,6 +84,32 @@ impl OutageMonitor {
 
     pub fn set_configured_records(&mut self, records: &[Arc<StoreRecord>]) {
         records.clone_into(&mut self.configured_records);
+    }
+
+    /// Reads the store of each configured record again. Call it while no cold start reads them. A record
+    /// is replaced by the present one of its enrolment, and removed if its store has none, or is not among
+    /// `configured_urls`. It stays while its store fails.
+    pub fn refresh_configured_records(
+        &mut self,
+        now: Duration,
+        objects: &mut Objects,
+        configured_urls: &[String],
+    ) {
+        let configured = RecordSet::from_urls(configured_urls);
+        let get_enrolment = |record: &StoreRecord| (record.origin, record.store_id, record.nonce);
+        self.configured_records.retain_mut(|record| {
+            let Some((_, address)) = configured.list_stores().find(|it| it.0 == record.store_id)
+            else {
+                return false;
+            };
+            match objects.refresh_object(now, address, 0, HEAD_READ_INTERVAL).get_content() {
+                Some(Content::Record(stored)) if get_enrolment(stored) == get_enrolment(record) => {
+                    record.clone_from(stored);
+                    true
+                }
+                _ => false,
+            }
+        });
     }
 
     /// `next_counter` is that of this replica's next status report. Only the kind of a cause counts
