@@ -40,6 +40,22 @@ impl<T> ChunkedVec<T> {
     pub fn iter(&self) -> impl Iterator<Item = &T> + Clone {
         self.chunks.iter().flat_map(|chunk| chunk.iter())
     }
+
+    /// Returns the items that `earlier` lacks or has another value for, with their indexes. It reads no
+    /// item of a chunk that both share.
+    pub fn list_changed_items(
+        &self,
+        earlier: &Self,
+        is_same: impl Fn(&T, &T) -> bool,
+    ) -> impl Iterator<Item = (usize, &T)> {
+        let chunks = self.chunks.iter().enumerate();
+        chunks
+            .filter(|(number, chunk)| {
+                earlier.chunks.get(*number).is_none_or(|it| !Arc::ptr_eq(it, chunk))
+            })
+            .flat_map(|(number, chunk)| (number * CHUNK_ITEM_COUNT..).zip(chunk.iter()))
+            .filter(move |(index, item)| earlier.get(*index).is_none_or(|it| !is_same(it, item)))
+    }
 }
 
 impl<T: Clone> ChunkedVec<T> {
@@ -123,6 +139,8 @@ mod tests {
             expected[index / 2] += 1000;
             assert_eq!((encode(&clone), encode(&values)), (clone_bytes, encode(&expected)));
             assert_eq!((values.get(index), values.get(index + 1)), (expected.last(), None));
+            let changed_indexes = values.list_changed_items(&clone, usize::eq).map(|it| it.0);
+            assert!(changed_indexes.eq(std::collections::BTreeSet::from([index / 2, index])));
             values = decode(&encode(&values)).unwrap();
         }
     }

@@ -16,7 +16,8 @@ use super::decoded_entries::DecodedEntries;
 use super::jobs::{
     Caller, CheckpointFile, Job, JobContext, JobOutput, JobQueueKind, StatusRecipient,
 };
-use super::snapshot::{AppliedSummary, KeyRates, Snapshot};
+use super::key_rates::KeySampler;
+use super::snapshot::{AppliedSummary, Snapshot};
 use crate::consensus::Entry;
 use crate::disk::{CopyProgress, read_checkpoint, return_copied_segments};
 use crate::migration::void::BindingScan;
@@ -111,7 +112,7 @@ pub struct Applier {
     awaits_fetch: bool,
     pub(super) decoded_entries: DecodedEntries,
     slot: Slot,
-    rates: KeyRates,
+    key_sampler: KeySampler,
     /// Bytes of the entries since the last checkpoint, and the archive's length at that checkpoint.
     pub(super) unsaved: (u64, u64),
     /// The tasks from one whose lookup needs a damaged record on. It has changed nothing.
@@ -144,7 +145,7 @@ impl Applier {
             tree_searches: Default::default(),
             leaf_files: archive.get_leaf_files().clone(),
         });
-        let (rates, slot) = (KeyRates::new(&state), config.slot);
+        let (key_sampler, slot) = (KeySampler::new(&state), config.slot);
         let max_version = config.max_cluster_version;
         let mut applier = Self {
             state,
@@ -160,7 +161,7 @@ impl Applier {
             awaits_fetch: false,
             decoded_entries: DecodedEntries::default(),
             slot,
-            rates,
+            key_sampler,
             unsaved: (0, archive_len),
             blocked_tasks: VecDeque::new(),
             blocked_marks: Vec::new(),
@@ -225,7 +226,7 @@ impl Applier {
             store_commands: self.state.stores.commands.clone(),
             prefix: self.summarize_prefix(),
             revocations: self.state.revocations.clone(),
-            rates: self.rates.clone(),
+            rates: self.key_sampler.get_rates(),
         }
     }
 
@@ -367,7 +368,7 @@ impl Applier {
         Arc::new(Snapshot {
             state: self.state.clone(),
             archive_len: self.archive_len,
-            rates: self.rates.clone(),
+            rates: self.key_sampler.get_rates(),
             binding_scan: Ok(BindingScan::default()),
         })
     }
@@ -389,7 +390,7 @@ impl Applier {
 
     /// Call it after the state was loaded or replaced.
     pub(super) fn adopt_state(&mut self) -> Result<(), ReplicaError> {
-        (self.rates, self.unsaved) = (KeyRates::new(&self.state), (0, self.archive_len));
+        (self.key_sampler, self.unsaved) = (KeySampler::new(&self.state), (0, self.archive_len));
         self.blocked_marks.clear();
         self.decoded_entries = DecodedEntries::default();
         self.state.audit_head.set_hasher(self.context.is_parallel.then(AuditHasher::start));
@@ -447,13 +448,12 @@ impl Applier {
             }
         }
         self.check_state()?;
-        self.rates.update(&self.state);
+        self.key_sampler.update(&self.state);
         if self.state.header.has_version_5() {
             self.archive.enable_partitions();
         }
         if get_period(&self.state) != first_period {
-            let exhausted = self.state.keys.iter().filter(|key| key.leaves.get_unspent() == 0);
-            self.archive.review_filters(exhausted.map(|key| key.identity.id.0))?;
+            self.archive.review_filters(self.key_sampler.list_exhausted_ids())?;
         }
         let snapshot = effects.needs_state().then(|| self.take_snapshot());
         outputs.push(Completion::Applied { summary: self.get_summary(), effects, snapshot }.into());

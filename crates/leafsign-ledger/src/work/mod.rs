@@ -20,6 +20,7 @@ mod describe;
 mod describe_approvals;
 mod history;
 mod jobs;
+mod key_rates;
 mod leaf_hashes;
 mod leaf_output;
 mod log_writer;
