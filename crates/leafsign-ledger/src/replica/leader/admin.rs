@@ -14,7 +14,7 @@ use super::logins::{Logins, create_login_rule, decide_login, delete_login_rule};
 use super::operations::{find_outcome, record_outcome};
 use super::prebuilding::check_prebuilt_leaves;
 use super::refusals::RecentRefusals;
-use super::repeated_seeds::check_key_is_new;
+use super::repeated_seeds::KeyIdentifiers;
 use super::tokens::{TokenRequest, create_token, revoke_team_token, rotate_token};
 use crate::replica::messages::KeyCreation;
 use crate::state::limits::{MAX_DESCRIPTION_BYTES, MAX_KEY_COUNT};
@@ -177,13 +177,14 @@ pub(super) fn may_change_controls(state: &LedgerState, request: &AdminRequest) -
 pub(super) fn decide_key_creation(
     entry: &mut EntryBuilder,
     refusals: &mut RecentRefusals,
+    identifiers: &mut KeyIdentifiers,
     creation: &KeyCreation,
 ) -> Answer {
     let KeyCreation { operation_id, token_hash, spec, key } = creation;
     let mut result = check_key_request(entry.get_state(), *operation_id, token_hash, spec);
     if result == Ok(true) {
         result = match &spec.import {
-            None => check_key_is_new(entry.get_state(), key).map(|()| true),
+            None => identifiers.check_key_is_new(entry.get_state(), key).map(|()| true),
             Some(import) if import.public_key == key.public_key => Ok(true),
             Some(_) => Err(Refusal::InvalidRequest(
                 "the public key does not match the private key: the seed yields another root"

@@ -65,6 +65,7 @@ use self::leases::Leases;
 use self::lost_trees::LostTrees;
 use self::maintenance::KeySweep;
 use self::refusals::RecentRefusals;
+use self::repeated_seeds::KeyIdentifiers;
 pub use self::revocations::REVOKED_CERTIFICATE;
 use self::revocations::Revocations;
 pub use self::routing::ClusterView;
@@ -142,6 +143,7 @@ pub struct Leader {
     replica_commands: replica_commands::ReplicaCommands,
     sessions: SessionMonitor,
     key_sweep: KeySweep,
+    key_identifiers: KeyIdentifiers,
     checkpoints: CheckpointSchedule,
     sealing: Sealing,
     seed_rotation: SeedRotation,
@@ -210,6 +212,7 @@ impl Leader {
             replica_commands: Default::default(),
             sessions: SessionMonitor::default(),
             key_sweep: KeySweep::default(),
+            key_identifiers: KeyIdentifiers::default(),
             checkpoints: CheckpointSchedule::new(now.monotonic),
             sealing: Sealing::default(),
             seed_rotation: SeedRotation::new(context.config.key_encryption_key.clone()),

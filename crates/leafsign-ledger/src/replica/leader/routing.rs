@@ -305,7 +305,12 @@ impl Leader {
                             // This replica stops at the rotation's entry, and the next leader gets a retry.
                             Err(error) => return tracing::error!(%error, "cannot wrap a new seed"),
                         };
-                    let answer = admin::decide_key_creation(entry, &mut self.refusals, &creation);
+                    let answer = admin::decide_key_creation(
+                        entry,
+                        &mut self.refusals,
+                        &mut self.key_identifiers,
+                        &creation,
+                    );
                     self.ceilings.answer_after_record_write(origin, answer);
                 }
                 Subject::FaultySlice(slice) => {
