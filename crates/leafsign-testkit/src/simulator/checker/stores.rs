@@ -294,6 +294,7 @@ impl Checker {
     }
 
     /// Checks that a write lowers neither the owner nor the revision, and no ceiling of a member (S1, S11).
+    /// Only an enrolment drops ceilings, and only in a store that a later membership lacks (S9).
     fn check_record(
         &mut self,
         store_index: usize,
@@ -324,11 +325,14 @@ impl Checker {
         };
         let keeps_ceilings =
             earlier.keys.iter().all(|key| record.find_ceiling(key.id) >= Some(key.ceiling));
-        let is_enrolled = earlier.nonce != record.nonce || earlier.store_id != record.store_id;
+        let is_copy = earlier.store_id != record.store_id;
+        let replaces_former_member = earlier.nonce != record.nonce
+            && earlier.get_revision() < record.get_revision()
+            && record.membership.as_ref().is_some_and(|it| !it.contains(member.0, earlier.nonce));
         ensure(
             earlier.owner <= record.owner
                 && earlier.get_revision() <= record.get_revision()
-                && (keeps_ceilings || is_enrolled),
+                && (keeps_ceilings || is_copy || (replaces_former_member && !record.is_member())),
             Property::Reservation,
             || format!("store {store_index} went from {earlier:?} to {record:?}"),
         )
