@@ -4,6 +4,9 @@
 //! an earlier record or a stub record, the ceilings are those of a filled store, or else of a retired
 //! majority of the previous stores. An empty store shows nothing, since it may have been used.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
