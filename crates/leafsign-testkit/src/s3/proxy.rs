@@ -38,6 +38,8 @@ pub enum StoreFault {
     Refuses(Method, StatusCode, &'static str),
     /// Denies each write of the object `record`. Heads can still be written.
     RefusesRecordWrites,
+    /// Like `RefusesRecordWrites`, but accepts a write of the bytes that the object has.
+    RefusesRecordChanges,
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -112,6 +114,8 @@ impl Shared {
         self.counters.lock().request_count += 1;
         let active = self.active_fault.lock().clone();
         let is_read = request.method() == Method::GET;
+        let is_record_write =
+            request.method() == Method::PUT && request.uri().path().ends_with("/record");
         match &active.fault {
             StoreFault::None => {}
             StoreFault::Slow(delay) => tokio::time::sleep(*delay).await,
@@ -125,7 +129,15 @@ impl Shared {
                 }
             }
             StoreFault::RefusesRecordWrites => {
-                if request.method() == Method::PUT && request.uri().path().ends_with("/record") {
+                if is_record_write {
+                    return Ok(create_error_response(StatusCode::FORBIDDEN, "AccessDenied"));
+                }
+            }
+            StoreFault::RefusesRecordChanges => {
+                if is_record_write
+                    && self.send_once(&active, Method::GET, request.uri().path()).await?.body()
+                        != request.body()
+                {
                     return Ok(create_error_response(StatusCode::FORBIDDEN, "AccessDenied"));
                 }
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use http::{Method, StatusCode};
-use leafsign_protocol::operator::{HeadStatus, StoreState};
+use leafsign_protocol::operator::{HeadStatus, StoreState, StoreStatus};
 use leafsign_testkit::cluster::{Node, copy_directory, wait_until};
 use leafsign_testkit::s3::{FaultProxy, StoreFault};
 
@@ -174,10 +174,24 @@ fn move_continues_after_a_crash_of_every_replica_in_each_step() {
     drop(command);
     crash_replicas();
 
-    // The new stores may have the joint membership already, but not the final one.
-    set_faults(&new.proxies[1..], REFUSES_WRITES);
-    crash_replicas();
+    // The new stores hold the joint membership, and most of them refuse the final one.
+    let wait_for_stores = |description, is_expected: &dyn Fn(&[StoreStatus]) -> bool| {
+        wait_until(description, || {
+            cluster.get_statuses().into_iter().flatten().find(|status| is_expected(&status.stores))
+        })
+    };
+    wait_for_stores("the new stores hold the joint membership", &|stores| {
+        let is_current = |url: &String| {
+            stores.iter().any(|it| it.url == *url && it.state == StoreState::Current)
+        };
+        new.urls.iter().all(is_current)
+    });
+    set_faults(&new.proxies[1..], StoreFault::RefusesRecordChanges);
     set_faults(&old.proxies, StoreFault::None);
+    wait_for_stores("the final membership is logged", &|stores| {
+        stores.iter().map(|store| &store.url).eq(&new.urls)
+    });
+    crash_replicas();
 
     // No head moves while most new stores lack the record.
     recorded.assert_failure(&format!("{MOVE} --timeout 10"), "run the command again");
