@@ -26,6 +26,8 @@ from workload import KEYS, Workload
 # How long the copies run before the check looks for one that serves.
 OVERLAP_S = 3
 UNCONFIRMED_SEAL = "nothing shows that its store was not rolled back"
+# Both copies of a split clone may seal, but not in this many consecutive runs.
+MAX_SEALED_RUN_COUNT = 3
 FLOOD_KEY = "flood"
 FLOOD_BATCH_COUNT = 20
 # Trees that an emulated CPU builds in about a second.
@@ -89,7 +91,8 @@ def run_snapshots(cluster: Cluster, seed: int, name: str) -> None:
     for trial in random.Random(seed).sample(trials, len(trials)):
         if cluster.step_filter in str(trial):
             with record_step(cluster.history, str(trial)):
-                snapshots.run_trial(trial)
+                if not any(snapshots.run_trial(trial) for _ in range(MAX_SEALED_RUN_COUNT)):
+                    raise TimeoutError(f"both copies were sealed in {MAX_SEALED_RUN_COUNT} runs of `{trial}`")
     snapshots.restores.workload.settle_requests()
 
 
@@ -189,8 +192,9 @@ class Snapshots:
         for store in self.stores:
             store.set_fault(fault)
 
-    def run_trial(self, trial: Trial) -> None:
-        original, resumed = self.serving, self.spare
+    def run_trial(self, trial: Trial) -> bool:
+        """Returns false if both copies of a clone were sealed."""
+        original, resumed, is_unsealed = self.serving, self.spare, True
         snapshot = self.save_snapshot()
         self.set_store_fault(trial.store_fault)
         original.connect_stores(trial.reachable_stores[0])
@@ -209,13 +213,14 @@ class Snapshots:
             self.recover_unless_signing(snapshot)
         else:
             original.connect_stores()
-            self.keep_one_copy(trial)
+            is_unsealed = self.keep_one_copy(trial)
         self.serving.cluster.wait_until_ready()
         self.restores.workload.wait_until_signing()
         self.restores.workload.client.sample_status(self.restores.workload.client.choose_signer(), FLOOD_KEY)
+        return is_unsealed
 
-    def keep_one_copy(self, trial: Trial) -> None:
-        """One copy must sign by itself, unless each has written its fork to a store that the other did not reach."""
+    def keep_one_copy(self, trial: Trial) -> bool:
+        """Returns whether one copy signs by itself. It must, unless each reached a store that the other did not."""
         sites = [self.spare, self.serving]
         try:
             wait_until("signature from either copy", lambda: any(site.is_signing() for site in sites))
@@ -231,9 +236,10 @@ class Snapshots:
             self.switch_site(waiting_sites[0])
             self.spare.sandbox.close()
             self.serving.cluster.run_operator_command(0, "recover", "--nothing-lost")
-        else:
-            self.switch_site(sites[0] if sites[0].is_signing() else sites[1])
-            self.spare.sandbox.close()
+            return False
+        self.switch_site(sites[0] if sites[0].is_signing() else sites[1])
+        self.spare.sandbox.close()
+        return True
 
     def revert_some_nodes(self, guest: QemuGuest, paused_before: str, paused_after: str) -> None:
         """The reverted nodes first reach only nodes that missed the lost history, or none."""
