@@ -110,6 +110,8 @@ pub struct Object {
     failure: Option<Failure>,
     /// When a read with [`StoreRequest::reopens_store`] last succeeded.
     reopened_at: Option<Duration>,
+    /// When a write last succeeded.
+    written_at: Option<Duration>,
     /// Of the last read and of the last write.
     durations: [Duration; 2],
     write_latency: RoundTripEstimator,
@@ -335,7 +337,7 @@ impl Objects {
                 return;
             }
             (Ok(StoreResult::Written { version }), Some(written)) => {
-                object.failure = None;
+                (object.failure, object.written_at) = (None, Some(now));
                 (written.content.clone(), written.get_bytes().clone(), Some(version))
             }
             (Ok(StoreResult::Read(None)), _) => (Content::Missing, Bytes::new(), None),
@@ -455,6 +457,11 @@ impl Object {
     /// Returns whether it fails, by an operation that ended at or after `time`.
     pub fn has_failed_after(&self, time: Duration) -> bool {
         self.failure.as_ref().is_some_and(|failure| failure.failed_at >= time)
+    }
+
+    /// Returns whether a write has succeeded in the `max_age` before `now`.
+    pub fn has_recent_write(&self, now: Duration, max_age: Duration) -> bool {
+        self.written_at.is_some_and(|written_at| now < written_at + max_age)
     }
 
     /// Returns whether it fails with [`StoreResult::Denied`].

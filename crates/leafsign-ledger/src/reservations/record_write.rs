@@ -5,9 +5,13 @@ use std::time::Duration;
 
 use leafsign_protocol::is_mutant;
 
+use super::membership::has_majority;
 use super::objects::{Content, Objects};
 use super::record::StoreRecord;
 use super::record_set::{RecordSet, RecordState};
+
+/// An acknowledgement shows that a store works for this long, plus the time of a write.
+const MAX_ACKNOWLEDGEMENT_AGE: Duration = Duration::from_millis(500);
 
 /// Its acknowledgements count only for the membership of `set`.
 #[derive(Clone, Debug)]
@@ -67,6 +71,37 @@ impl RecordWrite {
             };
             objects.write_record(now, address, record);
         }
+    }
+
+    /// Returns whether a majority of the destination holds the value, and has just accepted a write.
+    /// Otherwise it writes their records again, unchanged. Call it after [`Self::advance_write`].
+    ///
+    /// An acknowledgement never expires for [`Self::is_accepted`], so its store may have failed since.
+    pub fn confirm_destination(&self, now: Duration, objects: &mut Objects) -> bool {
+        let (destination, holders) =
+            (&self.set.get_membership().stores, Vec::from_iter(self.list_holders()));
+        let (mut working_ids, mut rewrites) = (Vec::new(), Vec::new());
+        for (store_id, address) in self.set.list_stores() {
+            let is_holder = destination.iter().any(|member| {
+                member.store_id == store_id && holders.contains(&(store_id, member.nonce))
+            });
+            let Some(object) = objects.find_object(address).filter(|_| is_holder) else { continue };
+            let max_age = MAX_ACKNOWLEDGEMENT_AGE + object.get_max_latency().unwrap_or_default();
+            if object.has_recent_write(now, max_age) && object.get_error().is_none() {
+                working_ids.push(store_id);
+            }
+            if let Some(Content::Record(stored)) = object.get_content()
+                && object.can_write(now)
+                && !object.has_recent_write(now, MAX_ACKNOWLEDGEMENT_AGE / 2)
+            {
+                rewrites.push((address, stored.clone()));
+            }
+        }
+        let is_confirmed = has_majority(destination, |it| working_ids.contains(&it.store_id));
+        for (address, record) in rewrites.into_iter().filter(|_| !is_confirmed) {
+            objects.write_record(now, address, StoreRecord::clone(&record));
+        }
+        is_confirmed
     }
 
     /// Returns the value with the keys of every store, which can know more than the leader does.

@@ -3,6 +3,9 @@
 //!
 //! One history raises one ceiling, at any time. Every history keeps running after the next one's
 //! restore, so nothing depends on the heads. Each step is one compare-and-swap.
+//!
+//! A history may write a record again, and may delay [`Action::FinishChange`], at any time. So the traces
+//! include those of a leader that first confirms that the destination still accepts writes.
 
 use stateright::Property;
 

@@ -169,26 +169,49 @@ fn returns_to_the_old_stores_after_the_loss_of_the_destination() {
     }
 }
 
-/// The destination acknowledges the joint membership, and fails 3 s before the old stores accept it.
+/// The destination acknowledges the joint membership, and gets `fail` 3 s before the old stores accept it.
 /// A new leader counts no earlier acknowledgement, so `delay_ms` varies the time since the last handover.
-#[test]
-#[should_panic(expected = "known issue: the move has left the old stores")]
-fn known_issue_move_leaves_the_old_stores_for_a_destination_that_has_failed() {
-    for delay_ms in (0..4000).step_by(250) {
+fn check_move_waits_for_its_destination(fail: fn(&mut World), finish: fn(&mut World) -> Outcome) {
+    (0..16).into_par_iter().map(|index| 250 * index).for_each(|delay_ms| {
         assert_passes(&create_settings(), |world| {
             stall_change(world, DESTINATION, JOINT, vec![0, 1, 2], 60_000)?;
             world.run_for(delay_ms)?;
-            let nodes = (3..6).map(NodeId::Store).collect();
-            world.inject_fault(Fault::Isolate { nodes, cut: Cut::Reset, duration_ms: 10_000 });
+            fail(world);
             world.run_for(3000)?;
             assert_eq!(count_steps(world, FINAL), 0);
             refuse_record_writes_in(world, vec![0, 1, 2], 0);
             world.run_for(3000)?;
-            let final_count = count_steps(world, FINAL);
-            assert_eq!(final_count, 0, "known issue: the move has left the old stores");
-            move_stores(world, 0)
+            assert_eq!(count_steps(world, FINAL), 0, "the move has left the old stores");
+            finish(world)
         });
-    }
+    });
+}
+
+fn isolate_destination(world: &mut World) {
+    let nodes = (3..6).map(NodeId::Store).collect();
+    world.inject_fault(Fault::Isolate { nodes, cut: Cut::Reset, duration_ms: 10_000 });
+}
+
+#[test]
+fn move_stays_revocable_if_its_destination_fails_after_the_acknowledgement() {
+    check_move_waits_for_its_destination(isolate_destination, |world| move_stores(world, 0));
+}
+
+#[test]
+fn move_stays_revocable_if_its_destination_refuses_writes_after_the_acknowledgement() {
+    check_move_waits_for_its_destination(
+        |world| refuse_record_writes_in(world, vec![4, 5], 10_000),
+        |world| move_stores(world, 0),
+    );
+}
+
+#[test]
+fn move_continues_once_its_failed_destination_returns() {
+    check_move_waits_for_its_destination(isolate_destination, |world| {
+        assert!(world.run_until(20_000, World::is_move_finished)?);
+        assert_eq!(count_steps(world, FINAL), 1);
+        sign_beyond_reserve(world)
+    });
 }
 
 #[test]

@@ -15,7 +15,7 @@ use super::entry::EntryBuilder;
 use super::sector_placement::{SectorPlacement, accept_sectors};
 use crate::migration::unfinished_move::{find_successor_urls, is_between_sets};
 use crate::reservations::{
-    RecordFormat, RecordSet, RecordWrite, RecordedKey, StorePlacement, StoreRecord,
+    RecordFormat, RecordSet, RecordWrite, RecordedKey, StoreChange, StorePlacement, StoreRecord,
 };
 use crate::state::{Answer, CeilingId, Decision, Key, KeyIndex, LedgerState, Origin, SectorState};
 use crate::work::AppliedSummary;
@@ -150,7 +150,8 @@ impl CeilingManager {
         self.is_write_due = true;
     }
 
-    /// Starts or continues the write of the record, and returns whether it has just been accepted.
+    /// Starts or continues the write of the record, and returns whether a change of the stores may take its
+    /// next step. The step that leaves a joint membership is irrevocable, so the destination must work then.
     pub fn advance_write(
         &mut self,
         entry: &mut EntryBuilder,
@@ -178,15 +179,18 @@ impl CeilingManager {
         };
         let objects = context.stores.get_objects();
         record_write.advance_write(now, objects);
-        let Some(effects) = effects.take_if(|_| record_write.is_accepted()) else {
-            return false;
-        };
-        self.check_recorded_ceilings(entry.get_state(), &effects.ceilings);
-        self.recorded_slots = Some(placement.layout.get_slots());
-        self.recorded_set_number = has_membership.then_some(placement.set_number);
-        self.control_recording.retire_recorded_keys(entry);
-        Self::accept_write(entry, certification, context, effects);
-        true
+        let accepted_effects = effects.take_if(|_| record_write.is_accepted());
+        let is_joint = matches!(placement.change, Some(StoreChange::Joint { .. }));
+        let may_step =
+            effects.is_none() && (!is_joint || record_write.confirm_destination(now, objects));
+        if let Some(effects) = accepted_effects {
+            self.check_recorded_ceilings(entry.get_state(), &effects.ceilings);
+            self.recorded_slots = Some(placement.layout.get_slots());
+            self.recorded_set_number = has_membership.then_some(placement.set_number);
+            self.control_recording.retire_recorded_keys(entry);
+            Self::accept_write(entry, certification, context, effects);
+        }
+        may_step
     }
 
     /// Answers once the stores know every key and its controls, so that a restore can name the keys that

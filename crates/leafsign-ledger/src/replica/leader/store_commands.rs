@@ -257,7 +257,7 @@ pub fn record_moved_heads(
     }
 }
 
-/// Logs the step that follows the applied one, whose write of the record has just been accepted.
+/// Logs the step that follows the applied one, whose write of the record is accepted.
 fn finish_record_step(entry: &mut EntryBuilder, summary: &AppliedSummary) {
     let Some(placement) = find_applied_placement(entry.get_state(), summary) else { return };
     if let Some(next) = placement.find_next_step().or(unfinished_move::find_next_step(placement)) {
