@@ -12,7 +12,9 @@ use super::{Confirmation, Message, Raft};
 impl Raft {
     /// Returns the durable entry that the head's mark can move to (H3, H12).
     pub(super) fn find_next_mark(&self) -> Option<Mark> {
-        self.find_mark_within(self.get_markable_count())
+        let is_due =
+            self.replication.as_ref().is_none_or(|it| !it.awaits_backlog(self.durable_count));
+        self.find_mark_within(self.get_markable_count()).filter(|_| is_due)
     }
 
     /// Returns the last durable one of the first `max_count` entries, if H3 lets the mark move there.

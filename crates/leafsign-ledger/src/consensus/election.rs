@@ -13,6 +13,7 @@ use leafsign_protocol::{
     Appended, Ballot, LogPosition, Mark, Priority, ReplicaId, Slot, Term, is_mutant,
 };
 
+use super::suspicions::{Jitter, Suspicions};
 use super::ties::Candidacy;
 use super::{Config, Confirmation, Incarnation, Message, Output, Raft};
 
@@ -24,9 +25,7 @@ const MAX_BACKOFF_FACTOR: u32 = 8;
 /// A stored vote waits for up to this many writes of other heads in turn: one that is in flight, the
 /// vote, and a proxy write.
 const AWAITED_WRITE_COUNT: u32 = 3;
-/// The suspicion timeout is at least this multiple of the peers' jitter, up to
-/// [`MAX_SUSPICION_TIMEOUT_COUNT`] election timeouts. See journal/bug-impaired-links.md.
-const JITTER_FACTOR: u32 = 4;
+/// Jitter lengthens the suspicion timeout up to this many election timeouts.
 const MAX_SUSPICION_TIMEOUT_COUNT: u32 = 4;
 /// A successor that lacks more gives way to its voter sooner than a link carries them.
 const MAX_RELAY_BYTES: usize = 1 << 20;
@@ -44,7 +43,13 @@ pub(super) struct Election {
     is_candidate_silent: bool,
     /// The wall time, while a campaign must take its term from it (R3).
     campaign_time_ms: Option<u64>,
-    peer_jitter: Duration,
+    /// The silence that jitter can explain.
+    jitter_timeout: Duration,
+    pub suspicions: Suspicions,
+    /// The ballot whose leader this replica suspects as its successor.
+    pub succeeded_ballot: Option<Ballot>,
+    /// Whether this incarnation has had no leader, no campaign and no vote.
+    is_first_wait: bool,
     /// When this replica last suspected its leader as the successor, and so began to expect votes.
     succession_started_at: Option<Duration>,
     /// The last frame from the leader of the vote, until [`Output::CutOff`].
@@ -53,7 +58,11 @@ pub(super) struct Election {
     pub successor: Option<ReplicaId>,
     /// The ballot and the sequence of the last heartbeat from the leader itself.
     pub last_heartbeat: (Ballot, u64),
-    /// The commit in that heartbeat.
+    pub last_heartbeat_at: Duration,
+    /// The silence after which the relay of a missed heartbeat has arrived, up to one heartbeat
+    /// interval above the configured suspicion timeout.
+    pub relay_timeout: Duration,
+    /// The commit in the last heartbeat.
     pub leader_commit: Option<Mark>,
     /// Who gets the vote once the head holds it.
     pub unsent_vote: Option<VoteRecipients>,
@@ -101,12 +110,17 @@ impl Election {
             vote_latency: Duration::ZERO,
             is_candidate_silent: false,
             campaign_time_ms: None,
-            peer_jitter: Duration::ZERO,
+            jitter_timeout: Duration::ZERO,
+            suspicions: Suspicions::default(),
+            succeeded_ballot: None,
+            is_first_wait: true,
             succession_started_at: None,
             leader_heard_at: None,
             campaign_count: 0,
             successor: None,
             last_heartbeat: Default::default(),
+            last_heartbeat_at: now,
+            relay_timeout: Duration::ZERO,
             leader_commit: None,
             unsent_vote: None,
             unasked_vote_at: None,
@@ -124,7 +138,7 @@ impl Election {
 
     pub fn get_deadline(&self, config: &Config) -> Duration {
         if self.has_leader {
-            return self.waiting_since + self.get_suspicion_timeout(config);
+            return self.waiting_since + self.get_suspicion_timeout(config).max(self.relay_timeout);
         }
         let timeout =
             config.election_timeout * (1 + self.campaign_count / 2).min(MAX_BACKOFF_FACTOR);
@@ -144,7 +158,12 @@ impl Election {
 
     pub fn get_suspicion_timeout(&self, config: &Config) -> Duration {
         let max_timeout = MAX_SUSPICION_TIMEOUT_COUNT * config.election_timeout;
-        (JITTER_FACTOR * self.peer_jitter).min(max_timeout).max(config.suspicion_timeout)
+        self.jitter_timeout.min(max_timeout).max(config.suspicion_timeout)
+    }
+
+    /// Returns the last contact with a leader that is not suspected.
+    pub fn find_leader_contact(&self) -> Option<Duration> {
+        self.has_leader.then_some(self.waiting_since)
     }
 
     pub fn find_vote(&self, slot: Slot, ballot: Ballot) -> Option<&ReceivedVote> {
@@ -195,9 +214,17 @@ impl Raft {
         self.election.campaign_time_ms = wall_time_ms.filter(|_| !is_mutant!(RepeatsTerm));
     }
 
-    /// Sets how late the frames of running peers have recently been.
-    pub fn set_peer_jitter(&mut self, jitter: Duration) {
-        self.election.peer_jitter = jitter;
+    pub fn set_jitter(&mut self, now: Duration, jitter: Jitter) {
+        self.election.jitter_timeout =
+            self.election.suspicions.compute_timeout(now, jitter, self.is_leader());
+    }
+
+    /// Starts the first campaign of this incarnation without waiting for a timeout. Call it only on
+    /// the replica with the highest log, and only if every voter reports that it has no leader.
+    pub fn campaign_after_restart(&mut self, now: Duration) {
+        if self.can_campaign(self.vote) && self.election.is_first_wait && !self.is_leader() {
+            self.check_leader(now, Duration::ZERO);
+        }
     }
 
     /// Returns whether this replica leads, is a candidate, or is the leader's successor.
@@ -231,6 +258,7 @@ impl Raft {
         let election = &mut self.election;
         (election.has_leader, election.waiting_since, election.campaign_count) = (true, now, 0);
         (election.leader_heard_at, election.has_stored_vote) = (Some(now), false);
+        (election.succeeded_ballot, election.is_first_wait) = (None, false);
         election.pre_votes.clear();
         true
     }
@@ -245,6 +273,7 @@ impl Raft {
             // A campaign would replace the vote before anyone has received it.
             if self.can_campaign(self.vote) && self.election.unsent_vote.is_none() {
                 self.election.campaign_count += 1;
+                self.election.is_first_wait = false;
                 let last = self.log.get_last();
                 self.broadcast(Priority::Control, &Message::RequestPreVote { last });
                 self.election.pre_votes.insert(self.id);
@@ -406,6 +435,7 @@ impl Raft {
     fn cast_vote_to(&mut self, now: Duration, ballot: Ballot, recipients: VoteRecipients) {
         tracing::info!(term = %ballot.term, candidate = %ballot.leader.slot, "voting");
         self.raise_vote(ballot);
+        self.election.is_first_wait = false;
         self.election.candidacy = (ballot.leader == self.id).then(|| self.create_candidacy(ballot));
         (self.election.unsent_vote, self.election.leader_heard_at) = (Some(recipients), None);
         self.election.restart_timer(now);
@@ -441,7 +471,7 @@ impl Raft {
     }
 
     /// Returns whether this replica may lead `ballot`. Only a cold start changes the epoch.
-    fn can_campaign(&self, ballot: Ballot) -> bool {
+    pub(super) fn can_campaign(&self, ballot: Ballot) -> bool {
         self.has_head()
             && self.is_voter()
             && self.permissions.may_campaign
@@ -480,8 +510,11 @@ impl Raft {
 
     fn suspect_leader(&mut self, now: Duration) {
         self.election.restart_timer(now);
-        self.election.succession_started_at =
-            (self.election.successor == Some(self.id)).then_some(now);
+        self.election.suspicions.record_suspicion(now, self.vote.leader);
+        let is_successor = self.election.successor == Some(self.id);
+        self.election.succession_started_at = is_successor.then_some(now);
+        self.election.succeeded_ballot = is_successor.then_some(self.vote);
+        self.campaign_if_reported(now);
         let interval = UNASKED_VOTE_TIMEOUT_COUNT * self.config.election_timeout;
         let may_vote =
             self.is_voter() && self.election.unasked_vote_at.is_none_or(|at| now >= at + interval);

@@ -21,6 +21,7 @@ impl Raft {
             return self.reject_append(ballot, 0);
         }
         (self.election.successor, self.election.last_heartbeat) = (successor, (ballot, sequence));
+        self.election.last_heartbeat_at = now;
         if successor == Some(self.id) {
             for slot in self.list_peer_slots().filter(|slot| *slot != ballot.leader.slot) {
                 self.send_control(slot, Message::RelayHeartbeat { ballot, sequence });
@@ -35,6 +36,24 @@ impl Raft {
             self.raise_commit_count(mark.position.index + 1);
         }
         self.report_progress();
+    }
+
+    pub(super) fn handle_relayed_heartbeat(
+        &mut self,
+        now: Duration,
+        ballot: Ballot,
+        sequence: u64,
+    ) {
+        let (election, interval) = (&mut self.election, self.config.heartbeat_interval);
+        let (last_ballot, last_sequence) = election.last_heartbeat;
+        if ballot == self.vote && (ballot, sequence) > election.last_heartbeat {
+            self.record_indirect_leader_contact(now);
+        } else if ballot == last_ballot {
+            let later_count = last_sequence.saturating_sub(sequence).try_into().unwrap_or(u32::MAX);
+            let lag = now.saturating_sub(election.last_heartbeat_at) + interval * later_count;
+            election.relay_timeout =
+                (lag + interval * 5 / 4).min(self.config.suspicion_timeout + interval);
+        }
     }
 
     pub(super) fn handle_append(

@@ -69,7 +69,7 @@ impl Raft {
         let replication = self.replication.as_mut().expect("only a leader has routes");
         let followers = &replication.followers;
         let receiver = &followers[&slot];
-        if !self.permissions.may_share_appends
+        if !self.permissions.has_version_5
             || self.regions.are_colocated(self.id.slot, slot)
             || !receiver.is_streaming(now, timeout)
             || followers.values().any(|it| it.route.find_forwarder() == Some(slot))

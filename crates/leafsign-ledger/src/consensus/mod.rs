@@ -28,6 +28,8 @@ mod proxy;
 mod regions;
 mod replication;
 mod routes;
+mod succession;
+mod suspicions;
 #[cfg(test)]
 mod tests;
 mod ties;
@@ -51,6 +53,8 @@ pub use self::members::Members;
 pub use self::regions::Regions;
 use self::replication::Replication;
 use self::routes::SharedAppend;
+use self::succession::Succession;
+pub use self::suspicions::Jitter;
 pub use crate::quorum::is_majority;
 use crate::reservations::{HeadUpdate, StoredHead};
 
@@ -95,6 +99,7 @@ pub struct Raft {
     acknowledgements: Acknowledgements,
     mark_limit: MarkLimit,
     election: Election,
+    succession: Succession,
     /// Exists only while this replica leads.
     replication: Option<Replication>,
     outputs: Vec<Output>,
@@ -108,8 +113,8 @@ pub struct Permissions {
     /// False while nothing shows that the stores were not restored with the disks (S7), and
     /// while the log needs a migration.
     pub may_campaign: bool,
-    /// False while a follower may not decode [`Message::SharedAppend`].
-    pub may_share_appends: bool,
+    /// False while a follower may not decode [`Message::SharedAppend`] or [`Message::Silence`].
+    pub has_version_5: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -186,6 +191,10 @@ pub enum Message {
     },
     /// An append that the receiver passes on within its region. Since cluster version 5.
     SharedAppend(Box<SharedAppend>),
+    /// The sender has not heard the leader of `ballot` for half a suspicion timeout. Since cluster version 5.
+    Silence {
+        ballot: Ballot,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -242,6 +251,7 @@ impl Raft {
             acknowledgements: Acknowledgements::default(),
             mark_limit: MarkLimit::default(),
             election: Election::new(id, now),
+            succession: Succession::default(),
             replication: None,
             outputs: Vec::new(),
             log,
@@ -310,6 +320,10 @@ impl Raft {
 
     /// Returns when [`Self::handle_timeout`] is due.
     pub fn get_deadline(&self) -> Duration {
+        self.get_role_deadline().min(self.get_silence_deadline().unwrap_or(Duration::MAX))
+    }
+
+    fn get_role_deadline(&self) -> Duration {
         match &self.replication {
             Some(replication) => replication.get_deadline(),
             None => self.election.get_deadline(&self.config),
@@ -317,7 +331,8 @@ impl Raft {
     }
 
     pub fn handle_timeout(&mut self, now: Duration) {
-        let Some(lateness) = now.checked_sub(self.get_deadline()) else { return };
+        self.report_silence(now);
+        let Some(lateness) = now.checked_sub(self.get_role_deadline()) else { return };
         // A stall of this process says nothing about its peers, whose frames are still unread.
         let stall =
             if lateness > self.config.heartbeat_interval { lateness } else { Duration::ZERO };
@@ -328,14 +343,14 @@ impl Raft {
     }
 
     pub fn handle_message(&mut self, now: Duration, from: ReplicaId, message: Message) {
+        self.election.suspicions.record_message(now, from);
         match message {
+            Message::Silence { ballot } => self.handle_silence(now, from, ballot),
             Message::Heartbeat { ballot, sequence, commit, successor } => {
                 self.handle_heartbeat(now, (ballot, sequence), commit, successor)
             }
             Message::RelayHeartbeat { ballot, sequence } => {
-                if ballot == self.vote && (ballot, sequence) > self.election.last_heartbeat {
-                    self.record_indirect_leader_contact(now);
-                }
+                self.handle_relayed_heartbeat(now, ballot, sequence)
             }
             Message::Append { ballot, stream, previous, entries, unmarked_count } => {
                 self.handle_append(now, ballot, stream, previous, entries, unmarked_count)

@@ -25,6 +25,7 @@ pub(super) struct Replication {
     first_index: u64,
     next_heartbeat_at: Duration,
     heartbeat_count: u64,
+    expects_backlog: bool,
     /// Until then, it leads even without a quorum.
     earliest_resignation_at: Duration,
     pub followers: BTreeMap<Slot, Follower>,
@@ -56,6 +57,11 @@ pub(super) struct Follower {
 impl Replication {
     pub fn get_deadline(&self) -> Duration {
         self.next_heartbeat_at
+    }
+
+    /// Returns whether a write of the head should wait for more than `durable_count` entries.
+    pub fn awaits_backlog(&self, durable_count: u64) -> bool {
+        self.expects_backlog && self.heartbeat_count < 2 && durable_count <= self.first_index + 1
     }
 }
 
@@ -89,6 +95,7 @@ impl Raft {
             first_index,
             next_heartbeat_at: now,
             heartbeat_count: 0,
+            expects_backlog: false,
             earliest_resignation_at: Duration::ZERO,
             followers: BTreeMap::new(),
             target_slots: None,
@@ -102,6 +109,12 @@ impl Raft {
     /// `None`, as at the start of its term, it only replaces a slot's ID and finishes a joint change.
     pub fn set_target_slots(&mut self, slots: Option<SlotSet>) {
         self.replication.as_mut().expect("only a leader changes the voters").target_slots = slots;
+    }
+
+    /// Keeps a new leader from marking its first, empty entry alone, for up to one heartbeat interval.
+    /// The requests that waited for the election would otherwise wait for that write too.
+    pub fn expect_backlog(&mut self) {
+        self.replication.as_mut().expect("only a leader has a backlog").expects_backlog = true;
     }
 
     /// Gives a leader one stream for each peer.

@@ -248,6 +248,7 @@ impl Replica {
             return;
         }
         let action_count = actions.len();
+        self.peers.detect_stall(now.monotonic, self.get_deadline());
         self.check_clocks(now, actions);
         let commit_count = self.raft.get_commit_count();
         match input {
@@ -366,7 +367,7 @@ impl Replica {
         self.measure_stalls();
         self.raft.set_vote_latency(self.estimate_vote_latency());
         self.raft.set_candidate_silent(!self.is_reporting(self.raft.get_vote().leader.slot));
-        self.raft.set_peer_jitter(self.peers.get_max_jitter(now));
+        self.raft.set_jitter(now, self.peers.get_jitter(now, self.raft.get_vote().leader.slot));
         self.poll_exports(actions);
         self.decline_expired_requests(now, actions);
         self.record_promotion(actions);
@@ -480,6 +481,9 @@ impl Replica {
     fn prepare_to_lead(&mut self, ballot: Ballot, actions: &mut Vec<Action>) {
         tracing::info!(term = %ballot.term, "this replica leads");
         self.phase = Phase::Preparing(ballot);
+        if self.proposal_queue.get_count() > 0 || self.proposals.has_pending() {
+            self.raft.expect_backlog();
+        }
         self.leader_placement = LeaderPlacement::default();
         self.remove_suspended_copy(actions);
         actions.push(Action::Run(Task::Apply(ApplyTask::TakeSnapshot)));

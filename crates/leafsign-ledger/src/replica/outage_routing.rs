@@ -65,6 +65,18 @@ impl Replica {
         if let Some(cause) = self.outage.update_seal(slots, peers, duration, &self.config.timing) {
             tracing::warn!("the ledger is sealed: {}", self.describe_seal_cause(cause));
         }
+        if is_lost && slots.0 == slots.1 && self.has_every_voter_a_head() {
+            // It passes the gate's new result to Raft.
+            self.observe_head();
+            self.raft.campaign_after_restart(now);
+        }
+    }
+
+    fn has_every_voter_a_head(&self) -> bool {
+        let statuses = self.peers.list_statuses(self.now.monotonic);
+        let heads = statuses.filter_map(|status| status.find_owned_head());
+        let slots = Vec::from_iter(heads.map(|head| head.id.slot).chain([self.config.slot]));
+        self.get_voter_slots().iter().all(|slot| slots.contains(&slot))
     }
 
     /// Returns whether a majority answers, and none of it commits.

@@ -13,6 +13,7 @@ use super::messages::{
     Echo, HealthReport, IncarnationReport, PeerStatus, StatusDetails, StatusReport,
 };
 use super::witnesses::{WitnessChallenge, WitnessResponse};
+use crate::consensus::Jitter;
 use crate::timing::{NODE_TIMEOUT, STATUS_INTERVAL};
 
 /// The round trip is the minimum of this many samples, a minute's worth: an overloaded link must
@@ -23,11 +24,15 @@ const QUEUE_SAMPLE_COUNT: usize = 5;
 /// A replica lags if it lacks an entry that a peer reported as applied this long ago. Reports take
 /// time, so the real lag is 40 to 170 ms longer.
 const MAX_LAG: Duration = Duration::from_millis(60);
+/// A timer that is later shows a stall of the process.
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug)]
 pub struct Peers {
     max_clock_error_ms: u64,
     started_at: Duration,
+    /// When this process last ran well after its deadline.
+    stalled_at: Duration,
     challenge: WitnessChallenge,
     /// This process has sent the reports from `first_counter` to `counter`.
     first_counter: u64,
@@ -64,6 +69,7 @@ impl Peers {
         let Now { monotonic, wall_time_ms, .. } = now;
         Self {
             max_clock_error_ms,
+            stalled_at: Duration::ZERO,
             started_at: monotonic,
             challenge: WitnessChallenge::for_new_process(now, wall_time_ms + 1),
             first_counter: wall_time_ms + 1,
@@ -145,10 +151,21 @@ impl Peers {
         leaders.max_by_key(|status| status.vote)
     }
 
-    /// Returns the highest jitter of a peer that answers. A new leader's links were idle, so its own
-    /// jitter would not show what the log's load does to them.
-    pub fn get_max_jitter(&self, now: Duration) -> Duration {
-        self.list_answering(now).map(|peer| peer.jitter.get_jitter()).max().unwrap_or_default()
+    /// `deadline` is that of this process's next poll.
+    pub fn detect_stall(&mut self, now: Duration, deadline: Duration) {
+        if now.saturating_sub(deadline) > MAX_TIMER_DELAY {
+            self.stalled_at = now;
+        }
+    }
+
+    pub fn get_jitter(&self, now: Duration, leader: Slot) -> Jitter {
+        let jitters = self.list_answering(now).map(|peer| peer.jitter.get_jitter());
+        Jitter {
+            leader: self
+                .find_peer(leader)
+                .map_or(Duration::ZERO, |peer| peer.jitter.get_remote_jitter()),
+            max: jitters.max().unwrap_or_default(),
+        }
     }
 
     /// Returns the counter of this replica's next report.
@@ -288,7 +305,8 @@ impl Peers {
         if let Some(interval) = interval {
             let queue_delay_us =
                 echo.and(round_trip_us).map_or(0, |min_us| round_trips_us[0] - min_us);
-            jitter.record_report(interval, Duration::from_micros(queue_delay_us));
+            let has_own_stall = self.stalled_at + interval >= now;
+            jitter.record_report(interval, Duration::from_micros(queue_delay_us), has_own_stall);
         }
         peers.insert(
             id.slot,

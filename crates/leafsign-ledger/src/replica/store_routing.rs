@@ -34,7 +34,7 @@ impl Replica {
             may_campaign: self.gate.may_campaign()
                 && !self.outage.is_sealed()
                 && !self.needs_migration(),
-            may_share_appends: self.summary.header.has_version_5(),
+            has_version_5: self.summary.header.has_version_5(),
         });
         self.route_head_event(event);
         let (voter_slots, fresh_statuses) =

@@ -11,7 +11,8 @@ use leafsign_testkit::faults::overload::{SlowLinks, run_slow_links};
 use leafsign_testkit::faults::schedule::{
     FaultKind, Step, create_standard_schedule, draw_schedule, list_liveness_violations,
 };
-use leafsign_testkit::faults::{FaultRun, RunConfig, scenarios};
+use leafsign_testkit::faults::steps::StepSample;
+use leafsign_testkit::faults::{FaultRun, REGIONS, RunConfig, scenarios};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -74,7 +75,7 @@ fn main() -> ExitCode {
     let has_healthy_majority = !matches!(scenario, Scenario::SlowLinks(_));
     let mut tree_wait_count = 0;
     let report = match scenario {
-        Scenario::Steady { seconds } => run_schedule(config, &[], Duration::from_secs(seconds)),
+        Scenario::Steady { seconds } => run_steady_load(config, Duration::from_secs(seconds)),
         Scenario::Schedule { time_scale } => run_schedule(
             config,
             &create_standard_schedule(time_scale),
@@ -123,6 +124,21 @@ fn main() -> ExitCode {
     let defect_count =
         report.violations.count() + report.total.failed_count + report.total.skipped_leaves;
     ExitCode::from(u8::from(defect_count + tree_wait_count > 0 || !pauses.is_empty()))
+}
+
+/// Also prints the steps of each replica, and of each region's first signer.
+fn run_steady_load(config: RunConfig, duration: Duration) -> Report {
+    let mut run = FaultRun::start_cluster(config);
+    run.start_load();
+    let nodes =
+        Vec::from_iter(run.cluster.ledgers.iter().chain(&run.cluster.signers[..REGIONS.len()]));
+    let samples = Vec::from_iter(nodes.iter().map(|node| StepSample::fetch(node)));
+    run.sleep_until(duration);
+    for (node, earlier) in nodes.into_iter().zip(samples) {
+        let steps = StepSample::fetch(node).describe_since(&earlier);
+        println!("mean/p99 in ms, {}:{steps}", node.name);
+    }
+    run.finish()
 }
 
 fn run_schedule(config: RunConfig, steps: &[Step], recovery_time: Duration) -> Report {

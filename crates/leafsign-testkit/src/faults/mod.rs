@@ -13,6 +13,7 @@ pub mod overload;
 mod prebuilding;
 pub mod scenarios;
 pub mod schedule;
+pub mod steps;
 mod stores;
 
 use std::cell::RefCell;

@@ -2,7 +2,7 @@
 //! per region. No request is retried. `--nocapture` prints central's, west's and europe's.
 
 use leafsign_protocol::Slot;
-use leafsign_testkit::simulator::{Fault, NodeId, Settings, Stop, World};
+use leafsign_testkit::simulator::{Fault, NodeId, Settings, Stop, StoreDegradation, World};
 
 use crate::failover::{
     ALL_SIGNERS, assert_latency_with, create_regional_settings, is_leader_central,
@@ -25,6 +25,10 @@ fn create_signing_settings(replica_count: u8) -> Settings {
 fn warm_up(world: &mut World) -> Outcome<Vec<u64>> {
     world.measure_max_sign_latencies(ALL_SIGNERS, 2000)?;
     world.measure_max_sign_latencies(ALL_SIGNERS, 300)
+}
+
+fn create_power_loss(nodes: Vec<NodeId>, downtime_ms: u64) -> Fault {
+    Fault::Stop { nodes, how: Stop::PowerLoss, downtime_ms }
 }
 
 /// Starts the fault while requests are in flight.
@@ -52,11 +56,42 @@ fn region_without_a_replica_takes_the_shortcut() {
 #[test]
 fn stays_below_the_limit_when_the_leader_loses_power() {
     assert_latency_with(create_signing_settings, [(3, 400), (5, 400)], |world, leader| {
-        measure_fault(
-            world,
-            ALL_SIGNERS,
-            Fault::Stop { nodes: vec![leader], how: Stop::PowerLoss, downtime_ms: 3000 },
-        )
+        measure_fault(world, ALL_SIGNERS, create_power_loss(vec![leader], 3000))
+    });
+}
+
+/// A request waits for three writes in turn. The successor's own vote
+/// and the mark of its empty first entry would each add one.
+#[test]
+fn failover_waits_for_no_avoidable_write_of_a_slow_store() {
+    assert_latency_with(create_signing_settings, [(3, 455), (5, 455)], |world, leader| {
+        let until_ms = world.now_ms + FAULT_DURATION_MS;
+        let degradation = StoreDegradation { delay_ms: 20, until_ms, ..Default::default() };
+        world.inject_fault(Fault::DegradeStores { store_indexes: vec![0, 1, 2], degradation });
+        measure_fault(world, &[1, 2], create_power_loss(vec![leader], 3000))
+    });
+}
+
+/// With the timeout that follows repeated false suspicions, it would take over 600 ms.
+#[test]
+fn earlier_stalls_of_the_hosts_do_not_delay_a_failover() {
+    assert_latency_with(create_signing_settings, [(3, 400), (5, 400)], |world, leader| {
+        for _ in 0..10 {
+            for node in list_replicas(world) {
+                let duration_ms = if node == leader { 60 } else { 150 };
+                world.inject_fault(Fault::Freeze { nodes: vec![node], duration_ms });
+                world.run_for(237)?;
+            }
+        }
+        measure_fault(world, ALL_SIGNERS, create_power_loss(vec![leader], 3000))
+    });
+}
+
+/// The limit includes 100 ms of downtime. A campaign after the election timeout would exceed it.
+#[test]
+fn signs_within_a_second_of_a_power_loss_of_all_replicas() {
+    assert_latency_with(create_signing_settings, [(3, 1000), (5, 1000)], |world, _| {
+        measure_fault(world, ALL_SIGNERS, create_power_loss(list_replicas(world), 100))
     });
 }
 

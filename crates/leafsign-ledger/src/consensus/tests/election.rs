@@ -48,6 +48,28 @@ pub fn counts_its_own_vote_after_the_head_write() {
 }
 
 #[test]
+fn successor_votes_in_advance_only_if_it_suspects_the_leader_and_a_quorum_reports_silence() {
+    for (is_suspected, is_reported) in [(true, false), (false, true), (true, true)] {
+        let mut group = Group::with_leader();
+        let (successor, ballot) = (group.heads[1].id, group.get_raft(0).get_vote());
+        group.call_raft(0, |raft, _| raft.set_successor(Some(successor)));
+        group.expire_timer(0);
+        group.run_until_idle(&ALL);
+        if is_suspected {
+            group.expire_timer(1);
+        }
+        if is_reported {
+            group.call_raft(2, |raft, _| raft.handle_timeout(raft.get_deadline()));
+            assert_eq!(group.get_raft(2).get_vote(), ballot, "a report is no vote");
+            group.deliver_frames(&[1, 2]);
+        }
+        let expected_vote =
+            if is_suspected && is_reported { get_next_ballot(ballot, successor) } else { ballot };
+        assert_eq!(group.get_raft(1).get_vote(), expected_vote);
+    }
+}
+
+#[test]
 fn successor_gets_the_entries_that_it_lacks_with_the_vote() {
     let mut group = Group::with_leader();
     let successor = group.heads[1].id;

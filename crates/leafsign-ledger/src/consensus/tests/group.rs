@@ -14,7 +14,7 @@ use crate::consensus::{
 use crate::reservations::{Head, HeadUpdate, StoredHead};
 
 pub const PERMITTED: Permissions =
-    Permissions { can_write_head: true, may_campaign: true, may_share_appends: true };
+    Permissions { can_write_head: true, may_campaign: true, has_version_5: true };
 
 pub struct Group {
     pub config: Config,
@@ -144,7 +144,7 @@ impl Group {
 
     pub fn expire_timer(&mut self, index: usize) {
         let process = &mut self.processes[index];
-        process.now = process.now.max(process.raft.get_deadline());
+        process.now = process.now.max(process.raft.get_role_deadline());
         self.call_raft(index, Raft::handle_timeout);
     }
 
