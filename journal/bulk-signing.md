@@ -58,3 +58,18 @@ The first and third rows had `h15w2/h15w8` keys and discarded the output. The ro
 | 8 | 200/s | 50,976 | 71%, while they built 0.14 leaves per signature | not measured, 28 | 161, 279 MiB |
 
 Most of the command's time is presumably verification, which runs on all cores; it was not profiled. In the last row its 8 cores, the signers' 16 and the replicas nearly filled the machine.
+
+## Two commands on one signer
+
+In the [first run at full size](where-the-time-goes.md), a region's signers were cut off for 40 s. Its command failed over to the next region, and got 6,000 signatures a second there, while that region's own command got 37,000.
+The near command kept each signer's queue at half a second. The distant one's batches then took longer than the window's period, so its window shrank to the minimum.
+
+A model of one signer that makes 10,000 signatures a second, with commands that are 2 and 80 ms away:
+
+| window per endpoint | near, distant | most requests in flight |
+|---|---|---|
+| What finished in the last 500 ms | 9,100, 900 | 5,500 |
+| The same, plus 500 | 5,050, 4,950 | 11,000: the commands' bursts alternate, and each measures the signer's whole rate. That exceeds a team's share of the queue. |
+| **`DelayWindow` with a target of 400 ms, plus 500** | 7,150, 2,900 | 5,750 |
+
+The last is the window that the signers and the ledger already use, so `UploadWindow` lost its second mode.

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
+use leafsign_flow::{DelayWindow, Permit};
 use leafsign_protocol::Attributes;
 use leafsign_protocol::limits::MAX_BATCH_COUNT;
 use tokio::task::JoinSet;
@@ -14,12 +15,13 @@ use crate::{BatchRequest, Client, Error, Signature, UploadWindow};
 const MAX_GROUP_COUNT: usize = MAX_BATCH_COUNT / 4;
 /// A longer message is sent by itself, without Base64.
 const MAX_GROUP_LEN: usize = 512 << 10;
-/// The requests that an endpoint may hold before it has shown its rate.
-const MIN_ENDPOINT_COUNT: u64 = 2 * MAX_GROUP_COUNT as u64;
-/// An endpoint holds what it answers in this period, and at most this many requests. Both stay within a
+/// The requests that an endpoint may hold beyond those of [`ENDPOINT_DELAY`]. Every pipeline adds the
+/// same count, so a near and a distant one get similar shares of a signer.
+const MIN_ENDPOINT_COUNT: usize = 2 * MAX_GROUP_COUNT;
+/// An endpoint holds what it answers in this time, and at most this many requests. Both stay within a
 /// team's default share of a signer's queue and memory: a refused request delays all later results.
-const ENDPOINT_PERIOD: Duration = Duration::from_millis(500);
-const MAX_ENDPOINT_COUNT: u64 = 10_000;
+const ENDPOINT_DELAY: Duration = Duration::from_millis(400);
+const MAX_ENDPOINT_COUNT: usize = 10_000;
 /// The message bytes that this client's link may hold before it has shown its rate.
 const MIN_RUNNING_LEN: u64 = 2 << 20;
 /// The requests without a taken result are at most this many plus the taken ones, so a caller who
@@ -49,7 +51,9 @@ pub struct BatchPipeline {
     /// Of the client file's endpoints in use, nearest first.
     url_indexes: Vec<usize>,
     /// The window of requests of each address, by its index in the client's pool.
-    endpoint_windows: HashMap<usize, UploadWindow>,
+    endpoint_windows: HashMap<usize, DelayWindow>,
+    /// Time 0 of those windows.
+    created_at: Instant,
     link_window: UploadWindow,
     last_signature_time: LastSignatureTime,
 }
@@ -65,6 +69,7 @@ struct Group {
 struct FinishedGroup {
     group_index: usize,
     endpoint_index: usize,
+    permit: Permit,
     len: usize,
     results: GroupResults,
 }
@@ -85,6 +90,7 @@ impl BatchPipeline {
             taken_count: 0,
             url_indexes,
             endpoint_windows: HashMap::new(),
+            created_at: Instant::now(),
             link_window: UploadWindow::new(MIN_RUNNING_LEN),
             last_signature_time: LastSignatureTime::default(),
         }
@@ -128,11 +134,14 @@ impl BatchPipeline {
     /// may be none. Returns `None` if no group is running. A cancelled call loses no result.
     pub async fn take_results(&mut self) -> Option<GroupResults> {
         let finished = self.running_groups.join_next().await?;
-        let FinishedGroup { group_index, endpoint_index, len, results } =
+        let FinishedGroup { group_index, endpoint_index, permit, len, results } =
             finished.expect("signing neither panics nor is aborted");
         let (now, is_successful) = (Instant::now(), results.iter().any(Result::is_ok));
         let window = self.endpoint_windows.get_mut(&endpoint_index).expect("it admitted the group");
-        window.finish(now, results.len() as u64, is_successful);
+        match is_successful {
+            true => window.complete(now - self.created_at, permit),
+            false => window.cancel(permit),
+        }
         self.link_window.finish(now, len as u64, is_successful);
         self.results[group_index - self.first_group_index] = Some(results);
         self.start_groups();
@@ -150,25 +159,20 @@ impl BatchPipeline {
     fn start_groups(&mut self) {
         let now = Instant::now();
         while let Some((group, client)) = self.queued_groups.front() {
-            let (count, len) = (group.requests.len() as u64, group.len);
+            let (count, len) = (group.requests.len(), group.len);
             if !self.link_window.try_start(now, len as u64) {
                 return;
             }
             let list_endpoints =
                 |url_index: &usize| client.pool.list_endpoints(|it| it == *url_index);
-            let try_start = |index: &usize| {
-                let window = self.endpoint_windows.entry(*index);
-                window
-                    .or_insert_with(|| {
-                        UploadWindow::with_limits(
-                            ENDPOINT_PERIOD,
-                            MIN_ENDPOINT_COUNT..=MAX_ENDPOINT_COUNT,
-                        )
-                    })
-                    .try_start(now, count)
+            let try_start = |index: usize| {
+                let window =
+                    self.endpoint_windows.entry(index).or_insert_with(create_endpoint_window);
+                (window.get_available() >= count)
+                    .then(|| (index, window.acquire(now - self.created_at, count)))
             };
-            let Some(endpoint_index) =
-                self.url_indexes.iter().flat_map(list_endpoints).find(try_start)
+            let Some((endpoint_index, permit)) =
+                self.url_indexes.iter().flat_map(list_endpoints).find_map(try_start)
             else {
                 return self.link_window.finish(now, len as u64, false);
             };
@@ -179,10 +183,14 @@ impl BatchPipeline {
             self.results.push_back(None);
             self.running_groups.spawn(async move {
                 let results = group.sign(client, &key, &last_signature_time).await;
-                FinishedGroup { group_index, endpoint_index, len, results }
+                FinishedGroup { group_index, endpoint_index, permit, len, results }
             });
         }
     }
+}
+
+fn create_endpoint_window() -> DelayWindow {
+    DelayWindow::new(ENDPOINT_DELAY, MIN_ENDPOINT_COUNT..=MAX_ENDPOINT_COUNT).start_at_min_limit()
 }
 
 impl Group {
@@ -209,5 +217,47 @@ impl Group {
             last_signature_time,
         );
         reply.await.unwrap_or_else(|error| vec![Err(error); self.requests.len()])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs one sender per round trip against a signer that answers `rate` requests a second in order,
+    /// each after 80 ms in the ledger. Returns each sender's rate, and the most requests in flight.
+    fn run_senders(rate: u32, round_trips_ms: &[u64]) -> (Vec<usize>, usize) {
+        let mut windows = Vec::from_iter(round_trips_ms.iter().map(|_| create_endpoint_window()));
+        let (mut rates, mut max_in_flight) = (vec![0; windows.len()], 0);
+        let (mut replies, mut idle_at) = (Vec::new(), Duration::ZERO);
+        for now in (0..30_000).map(Duration::from_millis) {
+            for (_, index, permit) in replies.extract_if(.., |(time, _, _)| *time <= now) {
+                DelayWindow::complete(&mut windows[index], now, permit);
+                rates[index] += if now.as_secs() >= 20 { MAX_GROUP_COUNT / 10 } else { 0 };
+            }
+            for (index, window) in windows.iter_mut().enumerate() {
+                while window.get_available() >= MAX_GROUP_COUNT {
+                    idle_at = idle_at.max(now + Duration::from_millis(80))
+                        + Duration::from_secs(MAX_GROUP_COUNT as u64) / rate;
+                    let reply_time = idle_at + Duration::from_millis(round_trips_ms[index]);
+                    replies.push((reply_time, index, window.acquire(now, MAX_GROUP_COUNT)));
+                }
+            }
+            max_in_flight = max_in_flight.max(replies.len() * MAX_GROUP_COUNT);
+        }
+        (rates, max_in_flight)
+    }
+
+    #[test]
+    fn distant_sender_keeps_a_share_of_a_signer() {
+        let (rates, max_in_flight) = run_senders(10_000, &[2, 80]);
+        assert!(rates[1] > 2_000 && max_in_flight < 8_000, "{rates:?}, {max_in_flight}");
+    }
+
+    #[test]
+    fn single_sender_fills_a_signer_of_any_speed() {
+        for rate in [1_000, 10_000] {
+            assert_eq!(run_senders(rate, &[140]).0, [rate as usize]);
+        }
     }
 }

@@ -1,14 +1,12 @@
 //! Bounds concurrent uploads by what a link or a signer has recently carried.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 /// About the time that each of several concurrent uploads takes.
 const PERIOD: Duration = Duration::from_secs(1);
 
-/// Admits as many bytes as were uploaded in the last [`PERIOD`], and always one upload. The unit may
-/// also be requests.
+/// Admits as many bytes as were uploaded in the last [`PERIOD`], and always one upload.
 ///
 /// Further uploads would finish no sooner. They would slow each other below the signer's minimum
 /// rate, and wait for each other's space in its spool.
@@ -16,8 +14,7 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// An upload that stalls at a frozen signer leaves the link idle, so it stops counting. Each successful
 /// upload allows that once: during an outage, no further file starts.
 pub struct UploadWindow {
-    period: Duration,
-    byte_counts: RangeInclusive<u64>,
+    min_byte_count: u64,
     in_flight_byte_count: u64,
     has_success_since_stall: bool,
     /// The end and the byte count of each recent upload, oldest first.
@@ -26,14 +23,8 @@ pub struct UploadWindow {
 
 impl UploadWindow {
     pub fn new(min_byte_count: u64) -> Self {
-        Self::with_limits(PERIOD, min_byte_count..=u64::MAX)
-    }
-
-    /// Returns a window with another `period`, whose size stays within `byte_counts`.
-    pub(crate) fn with_limits(period: Duration, byte_counts: RangeInclusive<u64>) -> Self {
         Self {
-            period,
-            byte_counts,
+            min_byte_count,
             in_flight_byte_count: 0,
             has_success_since_stall: false,
             finished_uploads: VecDeque::new(),
@@ -42,11 +33,11 @@ impl UploadWindow {
 
     /// Returns whether an upload of `byte_count` bytes may start, and counts it if so.
     pub fn try_start(&mut self, now: Instant, byte_count: u64) -> bool {
-        while self.finished_uploads.pop_front_if(|(end, _)| *end + self.period < now).is_some() {}
+        while self.finished_uploads.pop_front_if(|(end, _)| *end + PERIOD < now).is_some() {}
         // The first upload of the period may have started long before it.
         let recent_byte_count: u64 =
             self.finished_uploads.iter().skip(1).map(|(_, byte_count)| byte_count).sum();
-        let limit = recent_byte_count.clamp(*self.byte_counts.start(), *self.byte_counts.end());
+        let limit = recent_byte_count.max(self.min_byte_count);
         let is_admitted =
             self.in_flight_byte_count == 0 || self.in_flight_byte_count + byte_count <= limit;
         if is_admitted {

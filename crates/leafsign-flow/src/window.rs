@@ -79,6 +79,11 @@ impl DelayWindow {
         }
     }
 
+    /// Returns this window at its lowest limit, for a server whose rate may be far below the highest.
+    pub fn start_at_min_limit(self) -> Self {
+        Self { limit: self.min_limit, ..self }
+    }
+
     pub fn get_limit(&self) -> usize {
         self.limit
     }
