@@ -41,6 +41,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Changing the replicas of a running cluster](replica-changes.md).
 - [Changing the stores by joint majorities](store-changes.md): one protocol for moves and refills.
 - [Release day on six signers](release-day.md), on one machine and on eighteen.
+- [Where the time goes](where-the-time-goes.md): the campaign and release day at full size, against their limits.
 
 ## Storage, stores and backups
 
