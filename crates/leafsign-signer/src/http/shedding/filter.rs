@@ -13,7 +13,7 @@ use super::frames::{
     ACK, DATA, END_HEADERS, END_STREAM, FrameHeader, FrameTracker, HEADER_LEN, HEADERS, MAX_VALUE,
     RST_STREAM, SETTINGS, WINDOW_UPDATE, append_frame,
 };
-use super::head::Head;
+use super::head::{Head, MAX_TOKEN_BYTES};
 use super::pending::{PendingRefusals, Refusal, StreamState};
 use super::recent::RecentRefusals;
 
@@ -320,8 +320,9 @@ impl Filter {
             return is_sign_path();
         }
         self.recent_refusals.is_refused(now, head, || {
+            let buffer = &mut [0; MAX_TOKEN_BYTES];
             is_sign_path()
-                && head.authorization.decode(&mut [0; 128]).is_some_and(|text| !is_admitted(text))
+                && head.authorization.decode_prefix(buffer).is_some_and(|text| !is_admitted(text))
         })
     }
 

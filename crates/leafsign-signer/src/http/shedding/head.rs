@@ -3,6 +3,9 @@
 //! A general decoder would build every field, which is most of the cost that shedding avoids. This
 //! one gives up on anything unusual, and `h2` then decodes the block. Its result can only cause a 503.
 
+/// This much of an `Authorization` value identifies its token. A ticket of kilobytes may follow.
+pub const MAX_TOKEN_BYTES: usize = 96;
+
 /// Indexes in the static table.
 const POST_INDEX: usize = 3;
 const PATH_INDEXES: [usize; 2] = [4, 5];
@@ -82,10 +85,16 @@ impl<'a> Head<'a> {
 }
 
 impl<'a> Literal<'a> {
-    /// Returns `None` if the text exceeds `buffer`, or has a symbol whose code has more than 8 bits.
+    /// Returns `None` if the text fills `buffer`, or has a symbol whose code has more than 8 bits.
     pub fn decode(self, buffer: &'a mut [u8]) -> Option<&'a str> {
+        let max_len = buffer.len();
+        self.decode_prefix(buffer).filter(|text| text.len() < max_len)
+    }
+
+    /// Like [`Self::decode`], but a longer text is cut to the length of `buffer`.
+    pub fn decode_prefix(self, buffer: &'a mut [u8]) -> Option<&'a str> {
         if !self.is_huffman {
-            return str::from_utf8(self.bytes).ok();
+            return str::from_utf8(self.get_encoded_prefix(buffer.len())).ok();
         }
         // The highest `bit_count` bits of `bits` are unread.
         let (mut bits, mut bit_count, mut len) = (0u64, 0u8, 0);
@@ -104,9 +113,14 @@ impl<'a> Literal<'a> {
                 let is_padding = bit_count < 8 && bits.leading_ones() == u32::from(bit_count);
                 return str::from_utf8(&buffer[..len]).ok().filter(|_| is_padding);
             }
-            *buffer.get_mut(len)? = symbol;
+            let Some(slot) = buffer.get_mut(len) else { return str::from_utf8(buffer).ok() };
+            *slot = symbol;
             (bits, bit_count, len) = (bits << code_bits, bit_count - code_bits, len + 1);
         }
+    }
+
+    pub fn get_encoded_prefix(self, max_len: usize) -> &'a [u8] {
+        &self.bytes[..self.bytes.len().min(max_len)]
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::head::Head;
+use super::head::{Head, MAX_TOKEN_BYTES};
 
 /// A refused team has 50 ms of work queued, so it is not idle when it is admitted again.
 const LIFETIME: Duration = Duration::from_millis(10);
@@ -32,7 +32,8 @@ impl RecentRefusals {
         if self.expires_at.take_if(|expires_at| now >= *expires_at).is_some() {
             self.fingerprints.clear();
         }
-        let fingerprint = self.hasher.hash_one((head.path, head.authorization));
+        let token = head.authorization.get_encoded_prefix(MAX_TOKEN_BYTES);
+        let fingerprint = self.hasher.hash_one((head.path, token));
         if self.fingerprints.contains(&fingerprint) {
             return true;
         }

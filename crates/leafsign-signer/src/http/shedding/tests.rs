@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use h2::client::{Builder, ResponseFuture, SendRequest};
+use leafsign_protocol::TICKET_SEPARATOR;
 use tokio::io::{DuplexStream, duplex};
 use tokio::time::sleep;
 
@@ -34,7 +35,7 @@ struct Counts {
 
 impl Admission for Counts {
     fn is_admitted(&self, authorization: &str) -> bool {
-        authorization != REFUSED
+        !authorization.starts_with(REFUSED)
     }
 
     fn count_refusals(&self, refusal_count: usize) {
@@ -257,4 +258,13 @@ async fn client_that_reads_late_gets_every_refusal_as_a_response() {
     sleep(LINGER_TIMEOUT / 2).await;
     assert_eq!(join_all(responses.into_iter().map(read_status)).await, vec![503; call_count]);
     assert_eq!(counts.refusal_count.load(SeqCst), call_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sheds_the_requests_of_a_token_with_a_ticket() {
+    let (client, _) = connect(1 << 20, &create_builder(WIDE_WINDOW_BYTES)).await;
+    for (token, expected) in [(REFUSED, 503), (ADMITTED, 200)] {
+        let token = format!("{token}{TICKET_SEPARATOR}{}", "T".repeat(1500));
+        assert_eq!(call(&client, SIGN_PATH, &token, 32).await, expected);
+    }
 }
