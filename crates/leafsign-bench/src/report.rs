@@ -34,6 +34,8 @@ pub struct Report {
     pub failures: BTreeMap<String, u64>,
     /// Attempts without a signature, by HTTP status; 0 is a timeout or a connection error.
     pub failed_attempts: BTreeMap<u16, u64>,
+    /// Those with the status 0 that lasted for at least a client's timeout.
+    pub timed_out_attempt_count: u64,
     pub coverage: Coverage,
     pub violations: ViolationSummary,
     /// The time series of each label.

@@ -11,6 +11,7 @@ use crate::history::{
     format_request_id,
 };
 use crate::signature::parse_chain;
+use leafsign_protocol::limits::ATTEMPT_TIMEOUT;
 
 /// Saved signatures that are verified together, on all cores.
 const VERIFICATION_BATCH_ITEM_COUNT: usize = 4096;
@@ -191,6 +192,8 @@ impl<'a> Scan<'a> {
         for attempt in &request.attempts {
             if attempt.status != 200 && !self.header.is_probe {
                 *report.failed_attempts.entry(attempt.status).or_default() += 1;
+                let is_late = u128::from(attempt.duration_us) >= ATTEMPT_TIMEOUT.as_micros();
+                report.timed_out_attempt_count += u64::from(attempt.status == 0 && is_late);
             }
             let endpoint = get_entry(&self.header.endpoints, attempt.endpoint.into(), "endpoint")?;
             let start_us =

@@ -232,9 +232,10 @@ fn print_overload(report: &Report, capacity: f64, seconds: i64) {
     let later_rows = report.seconds["normal"].iter().filter(|row| row.second >= seconds);
     let later_p99s: Vec<_> = later_rows.map(|row| (row.p99_ms.round(), row.failed_count)).collect();
     println!(
-        "    goodput {:.0}%; failed attempts by status (0 is a timeout) {:?}; generator's delay p99 {:.0} ms",
+        "    goodput {:.0}%; failed attempts by status (0 is no reply) {:?}, of which {} timed out; generator's delay p99 {:.0} ms",
         100.0 * goodput / capacity,
         report.failed_attempts,
+        report.timed_out_attempt_count,
         report.start_delay_p99_ms
     );
     println!("    p99 ms and failed calls in each second after the overload: {later_p99s:?}");
