@@ -37,6 +37,8 @@ struct State<T> {
     queue: FairQueue<Flow, Item<T>>,
     /// The cost of the signatures in `queue`.
     signature_cost: usize,
+    /// The closures in `queue`.
+    closure_count: usize,
     /// Tasks of the runtime that take batches of signatures.
     consumer_count: usize,
     /// Threads of the pool that run something which is not [`Flow::is_urgent`]. If urgent work counted,
@@ -91,6 +93,7 @@ impl<T> Pool<T> {
         let state = State {
             queue: FairQueue::default(),
             signature_cost: 0,
+            closure_count: 0,
             consumer_count: 0,
             busy_count: 0,
             are_handshakes_waiting: false,
@@ -184,29 +187,32 @@ impl<T> Pool<T> {
     }
 
     fn wake_thread(&self, state: &State<T>) {
-        if state.queue.has_item(self.create_flow_filter(state)) {
+        if self.create_flow_filter(state).is_some_and(|filter| state.queue.has_item(filter)) {
             self.wakeup.notify_one();
         }
     }
 
-    /// Returns a test of whether a further thread of the pool may take from a flow.
-    fn create_flow_filter(&self, state: &State<T>) -> impl Fn(Flow) -> bool + use<T> {
+    /// Returns a test of whether a further thread of the pool may take from a flow. It is `None` if
+    /// no flow can pass, since there is one for each client with a backlog.
+    fn create_flow_filter(&self, state: &State<T>) -> Option<impl Fn(Flow) -> bool + use<T>> {
         let has_core = state.busy_count < self.core_count.div_ceil(2);
         let has_backlog = state.signature_cost > state.consumer_count * BATCH_COST;
         // Building needs almost half of the cores, so it cannot take turns with every client.
         let must_build = state.consumer_count > 0
             && state.queue.get_backlog_cost(Flow::Jobs(Priority::Build)) > 0;
-        move |flow| match flow {
+        let may_sign = has_core && has_backlog && !must_build;
+        (may_sign || state.closure_count > 0).then_some(move |flow: Flow| match flow {
             Flow::Closures { .. } | Flow::Jobs(_) => has_core || flow.is_urgent(),
-            Flow::Signatures(_) => has_core && has_backlog && !must_build,
-        }
+            Flow::Signatures(_) => may_sign,
+        })
     }
 
     /// Also returns whether the work is urgent.
     fn start_work(&self, state: &mut State<T>) -> Option<(Work<T>, bool)> {
-        let item = state.queue.pop_item(Duration::ZERO, self.create_flow_filter(state))?;
+        let item = state.queue.pop_item(Duration::ZERO, self.create_flow_filter(state)?)?;
         let is_urgent = matches!(item, Item::Closure(_, flow) if flow.is_urgent());
         state.busy_count += usize::from(!is_urgent);
+        state.closure_count -= usize::from(matches!(item, Item::Closure(..)));
         let work = match item {
             Item::Closure(closure, _) => Work::Closure(closure),
             signature => Work::Signatures(state.pop_signatures(Some(signature), BATCH_COST)),
@@ -225,6 +231,7 @@ impl<T> State<T> {
 
     /// Deadlines have had their effect in the core's stages, so each flow is first-in, first-out.
     fn push_item(&mut self, flow: Flow, cost: usize, item: Item<T>) {
+        self.closure_count += usize::from(matches!(item, Item::Closure(..)));
         self.queue.push_group(flow, Duration::MAX, cost, [item]);
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::{TeamId, TokenHash};
 use lru::LruCache;
@@ -22,7 +23,7 @@ pub(super) const MAX_LIGHT_COUNT: usize = 16;
 const MAX_GROUP_COUNT: u8 = 4;
 
 /// The unit of fairness. It never decides authorization: the ledger checks every request's token.
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub enum Client {
     Team(TeamId),
     /// A token whose team is unknown, or irrelevant.
@@ -36,12 +37,13 @@ pub enum Client {
 #[derive(Clone, Debug)]
 pub struct FairBudget {
     free: u64,
-    held: BTreeMap<Client, u64>,
+    /// Nothing depends on its order.
+    held: HashMap<Client, u64>,
 }
 
 impl FairBudget {
     pub fn new(capacity: u64) -> Self {
-        Self { free: capacity, held: BTreeMap::new() }
+        Self { free: capacity, held: HashMap::default() }
     }
 
     /// Returns whether `client` could take `amount`.
