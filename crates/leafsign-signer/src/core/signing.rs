@@ -236,6 +236,9 @@ impl Core {
         let signed_count = receipts.iter().filter(|receipt| !receipt.is_abandoned).count();
         self.signing.record_work(context.time.monotonic, signed_count);
         self.tree_jobs.record_signatures(signed_count);
+        // A backlog that is served just as its callers time out loses them only after this queue.
+        self.submissions.has_abandoned_request |=
+            signed_count < receipts.len() && !self.signing.stage.queue.is_empty();
         for SignReceipt { call, subtree_id, leaf_index, permit, error, .. } in receipts {
             if let Some(permit) = permit {
                 let delay = context.time.monotonic.saturating_sub(permit.get_sent_at());

@@ -340,3 +340,22 @@ fn batch_behind_a_long_queue_is_refused_only_after_a_second_of_overload() {
         assert_eq!(signer.core.admit_batch(now, 1, &token_hash, 100), expected, "{backlog_ms} ms");
     }
 }
+
+/// A backlog that is served just as its callers time out loses them only in the threads' own queue.
+#[test]
+fn callers_that_leave_their_sign_jobs_show_an_overload_only_behind_a_backlog() {
+    for (request_count, expected) in [(1000, true), (13, false)] {
+        let mut signer = Harness::start_with_capacity(8192);
+        signer.request(1, 0..request_count);
+        for batch in signer.take_batches() {
+            signer.bind(&batch);
+        }
+        signer.run_tree_work();
+        for _ in 0..13 {
+            let receipt = signer.sign_jobs.remove(0).abandon();
+            signer.handle_input(Input::SignJobsFinished(vec![receipt]));
+            signer.advance_ms(100);
+        }
+        assert_eq!(signer.core.is_overloaded(), expected, "{request_count} requests");
+    }
+}
