@@ -3,7 +3,7 @@
 //! The core sits behind a mutex, and whichever thread has an input takes the step itself. So a
 //! request need not cross threads.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -11,6 +11,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use leafsign_flow::DurationHistogram;
 use leafsign_process::SystemClock;
 use leafsign_protocol::admin::{AdminReply, AdminRequest};
@@ -155,7 +156,7 @@ impl Engine {
                 listen_address,
                 state: State {
                     core,
-                    callers: HashMap::new(),
+                    callers: HashMap::default(),
                     next_call_id: 0,
                     timer_deadline: Duration::ZERO,
                     next_sweep_at: Duration::ZERO,
@@ -236,7 +237,7 @@ impl Engine {
         connection_id: u64,
         hash_token: impl FnOnce() -> Option<TokenHash>,
     ) -> bool {
-        let Some(token_hash) = self.is_overloaded.load(Relaxed).then(hash_token).flatten() else {
+        let Some(token_hash) = self.is_overloaded().then(hash_token).flatten() else {
             return true;
         };
         self.state.lock().core.admit_sign_request(
@@ -244,6 +245,11 @@ impl Engine {
             connection_id,
             &token_hash,
         )
+    }
+
+    /// See [`Core::is_overloaded`].
+    pub fn is_overloaded(&self) -> bool {
+        self.is_overloaded.load(Relaxed)
     }
 
     /// See [`Core::record_socket_backlog`].

@@ -127,6 +127,11 @@ impl PollQueue {
         self.has_waiters(BACKLOG_COUNT_PER_THREAD)
     }
 
+    /// Returns how many connections wait for their turn.
+    pub fn count_waiters(&self) -> usize {
+        self.0.lock().waiters.len()
+    }
+
     fn has_waiters(&self, count_per_thread: usize) -> bool {
         let state = self.0.lock();
         state.waiters.len() >= count_per_thread * state.thread_count

@@ -113,7 +113,9 @@ async fn serve_http1(
     stream: TlsStream<MeteredSocket<TcpStream>>,
     shutdown: impl Future<Output = ()>,
 ) -> hyper::Result<()> {
+    let _guard = connection.server.http1_hosts.add_connection(connection.peer_address);
     let service = service_fn(|request| {
+        connection.record_request();
         let is_admitted = connection.admit_request(&request);
         connection
             .handle_request(request, is_admitted)

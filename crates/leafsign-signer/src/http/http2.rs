@@ -115,7 +115,8 @@ async fn serve_streams(
                 context.waker().wake_by_ref();
                 return Poll::Pending;
             }
-            shedding.set_mode(backlog.choose_mode(refusals.needs_shedding()));
+            let has_refusals = refusals.needs_shedding() || shedding.get_due_times().is_some();
+            shedding.set_mode(backlog.choose_mode(has_refusals));
             // This also writes what the streams have queued.
             let (mut request, sender) = match protocol.poll_accept(context) {
                 Poll::Ready(Some(accepted)) => accepted?,
@@ -140,7 +141,9 @@ async fn serve_streams(
             } else {
                 stream.end_hold();
             }
-            let is_admitted = connection.admit_request(&request);
+            connection.record_request();
+            let is_admitted = shedding.has_admitted(sender.stream_id().into())
+                || connection.admit_request(&request);
             if !is_admitted && discard_body(request.body_mut()) {
                 refusals.push_stream(sender);
                 continue;

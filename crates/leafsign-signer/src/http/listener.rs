@@ -15,6 +15,7 @@ use leafsign_protocol::limits::ATTEMPT_TIMEOUT;
 use leafsign_transport::Credentials;
 use tokio::net::{TcpListener, TcpStream};
 
+use super::accept_pacer::AcceptPacer;
 use super::account::TotalMemory;
 use super::api::Api;
 use super::connection::Acceptor;
@@ -41,7 +42,10 @@ const MAX_ACCEPT_COUNT: usize = 512;
 const ACCEPT_RATIO: usize = 4;
 /// The length of the kernel's queue, which holds bursts.
 const BACKLOG_COUNT: i32 = 4096;
-const OVERLOAD_BACKLOG_PER_THREAD: i32 = 128;
+const OVERLOAD_BACKLOG_PER_THREAD: usize = 256;
+/// During overload, the HTTP/1.1 connections that may wait for a refusal, a poll or their handshake.
+/// Their refusals take about a twentieth of a thread.
+const MAX_WAITING_COUNT_PER_THREAD: usize = 256;
 /// Unsent bytes that the kernel takes for one connection. By default it takes megabytes from a
 /// client that does not read, which no budget counts.
 #[cfg(target_os = "linux")]
@@ -55,6 +59,7 @@ struct Listener {
     stage: Stage<IpAddr, (Socket, IpAddr, Duration)>,
     next_shed_at: Duration,
     is_backlog_short: bool,
+    pacer: AcceptPacer,
     started_at: Instant,
     connection_count: u64,
     registry: Registry,
@@ -96,6 +101,7 @@ pub(crate) async fn serve_connections(
         stage: Stage::new(DelayWindow::new(TARGET_DELAY, limits)),
         next_shed_at: Duration::ZERO,
         is_backlog_short: false,
+        pacer: AcceptPacer::default(),
         started_at: Instant::now(),
         connection_count: 0,
         registry: Registry::default(),
@@ -115,6 +121,10 @@ impl Listener {
     async fn admit_connections(&mut self) {
         let mut were_handshakes_waiting = false;
         loop {
+            let next_pass_at = self.started_at + self.pacer.get_next_pass_time();
+            if self.stage.queue.is_empty() && Instant::now() < next_pass_at {
+                tokio::time::sleep_until(next_pass_at.into()).await;
+            }
             let is_idle = self.stage.queue.is_empty() && self.make_room();
             let first_socket = tokio::select! {
                 biased;
@@ -157,6 +167,7 @@ impl Listener {
     fn must_throttle(&self) -> bool {
         2 * self.server.count_refused_connections() >= self.max_connection_count
             || self.server.api.engine.polls.has_backlog()
+            || self.pacer.is_flooded(self.started_at.elapsed())
     }
 
     /// Returns whether a further socket may be accepted, which can exceed the limit by one.
@@ -186,24 +197,50 @@ impl Listener {
         let first_socket = first_socket.transpose()?;
         let mut next_socket =
             first_socket.map(|(socket, address)| (Socket::Registered(socket), address.ip()));
-        let accept_count = match self.stage.is_overloaded(now) {
-            true => ACCEPT_RATIO * self.stage.window.get_limit(),
-            false => MAX_ACCEPT_COUNT,
+        if next_socket.is_none() && now < self.pacer.get_next_pass_time() {
+            return Ok(());
+        }
+        let max_count = match (self.pacer.is_pacing(now), self.stage.is_overloaded(now)) {
+            (true, _) => OVERLOAD_BACKLOG_PER_THREAD * self.thread_count,
+            (false, true) => ACCEPT_RATIO * self.stage.window.get_limit(),
+            (false, false) => MAX_ACCEPT_COUNT,
         };
-        for _ in 0..accept_count {
+        let (mut accepted_count, mut has_excess_socket) = (0, false);
+        while accepted_count < max_count {
             if next_socket.is_none() && self.make_room() {
                 next_socket = self.accept_socket()?;
             }
             let Some((socket, host)) = next_socket.take() else { break };
+            accepted_count += 1;
             self.server.api.metrics.count_connection();
-            if !self.is_queue_full() && self.stage.admit_item(now, host) {
+            let is_excess = self.is_pool_too_large(now, host);
+            has_excess_socket |= is_excess;
+            if !is_excess && !self.is_queue_full() && self.stage.admit_item(now, host) {
                 let deadline = now + HANDSHAKE_DEADLINE;
                 self.stage.push_group(host, deadline, 1, [(socket, host, deadline)]);
             } else {
                 self.server.api.metrics.count_refused_connections(1);
             }
         }
+        if has_excess_socket || self.pacer.is_pacing(now) && accepted_count == max_count {
+            self.stage.record_excess(now);
+            self.pacer.record_pass(now, accepted_count == max_count);
+        }
         Ok(())
+    }
+
+    /// Returns whether a further connection of `host` would only add to the refusals of its others.
+    fn is_pool_too_large(&self, now: Duration, host: IpAddr) -> bool {
+        let (engine, max_count) =
+            (&self.server.api.engine, MAX_WAITING_COUNT_PER_THREAD * self.thread_count);
+        let is_overloaded =
+            engine.is_overloaded() || self.stage.is_overloaded(now) || self.pacer.is_pacing(now);
+        is_overloaded
+            && self.server.count_refused_connections()
+                + engine.polls.count_waiters()
+                + self.stage.queue.len()
+                >= max_count
+            && self.server.http1_hosts.has_share(host, max_count)
     }
 
     fn accept_socket(&self) -> io::Result<Option<(Socket, IpAddr)>> {
@@ -228,12 +265,14 @@ impl Listener {
     /// The kernel's queue is first-in, first-out, so a standing one would deliver each socket just
     /// as its client times out.
     fn resize_backlog(&mut self) {
-        let is_short = self.is_queue_full() || self.stage.is_overloaded(self.started_at.elapsed());
+        let now = self.started_at.elapsed();
+        let is_short =
+            self.is_queue_full() || self.stage.is_overloaded(now) || self.pacer.is_pacing(now);
         if std::mem::replace(&mut self.is_backlog_short, is_short) == is_short {
             return;
         }
         let backlog_count = match self.is_backlog_short {
-            true => OVERLOAD_BACKLOG_PER_THREAD * self.thread_count as i32,
+            true => (OVERLOAD_BACKLOG_PER_THREAD * self.thread_count) as i32,
             false => BACKLOG_COUNT,
         };
         if let Err(error) = socket2::SockRef::from(&self.socket).listen(backlog_count) {
@@ -254,12 +293,13 @@ impl Listener {
     }
 
     fn start_connection(&mut self, now: Duration) {
-        let (socket, host, _) =
+        let (socket, host, deadline) =
             self.stage.queue.pop_item(now, |_| true).expect("a socket is queued");
         let Ok(socket) = socket.register() else { return };
         self.connection_count += 1;
-        let connection =
-            Connection::new(self.server.clone(), self.connection_count, host, self.memory.clone());
+        let (server, memory) = (self.server.clone(), self.memory.clone());
+        let accepted_at = self.started_at + (deadline - HANDSHAKE_DEADLINE);
+        let connection = Connection::new(server, self.connection_count, host, accepted_at, memory);
         let connection = Arc::new(connection);
         // Each future that wraps an unboxed one holds it twice, and copies it.
         let mut serve = Box::pin(self.acceptor.serve_socket(connection.clone(), socket));

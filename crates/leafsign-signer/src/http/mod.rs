@@ -1,6 +1,7 @@
 //! The HTTPS API. `listener` admits connections, `connection` serves one, `requests` accounts for
 //! each request, and `router` finds its handler.
 
+mod accept_pacer;
 mod account;
 mod api;
 mod approvals;
@@ -10,6 +11,7 @@ mod connection;
 mod cork;
 mod extract;
 mod headers;
+mod http1_hosts;
 mod http2;
 mod id_tokens;
 mod key_sets;

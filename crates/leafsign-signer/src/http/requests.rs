@@ -17,13 +17,14 @@ use http_body_util::BodyExt;
 use leafsign_protocol::limits::check_name;
 use leafsign_protocol::{ErrorCode, TokenHash};
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::{timeout, timeout_at};
 use tower_service::Service;
 
 use super::account::{Account, Charge, ReplyBuffer, STREAM_OVERHEAD_BYTES, TotalMemory};
 use super::api::Api;
 use super::extract::Caller;
 use super::headers::{classify_path, find_bearer_token};
+use super::http1_hosts::Http1Hosts;
 use super::linger::{LingeringBody, RequestBody};
 use super::problem::{ApiError, REFUSAL_DELAY};
 use super::refusal_log::RequestSummary;
@@ -43,7 +44,8 @@ const UNREAD_BODY_TIMEOUT: Duration = Duration::from_millis(100);
 pub(super) struct Server {
     pub api: Arc<Api>,
     router: Router,
-    /// Each delayed refusal holds a clone, except those in the queues of HTTP/2.
+    pub http1_hosts: Http1Hosts,
+    /// Each delayed refusal of an HTTP/1.1 request holds a clone.
     refusal_counter: Arc<()>,
     started_at: Instant,
 }
@@ -51,31 +53,29 @@ pub(super) struct Server {
 pub(super) struct Connection {
     pub account: Arc<Account>,
     pub server: Arc<Server>,
-    peer_address: IpAddr,
+    pub peer_address: IpAddr,
+    accepted_at: Instant,
     /// The start of the connection or of its latest request, in microseconds since `started_at`.
     active_at_us: AtomicU64,
-    has_had_request: AtomicBool,
+    request_count: AtomicU64,
     is_authenticated: AtomicBool,
 }
 
 impl Server {
     pub fn new(api: Arc<Api>) -> Self {
         let router = create_router(api.clone());
-        Self { router, api, refusal_counter: Arc::default(), started_at: Instant::now() }
+        Self {
+            router,
+            api,
+            http1_hosts: Http1Hosts::default(),
+            refusal_counter: Arc::default(),
+            started_at: Instant::now(),
+        }
     }
 
     /// Returns about how many connections do nothing but wait for a refusal.
     pub fn count_refused_connections(&self) -> usize {
         Arc::strong_count(&self.refusal_counter) - 1
-    }
-
-    fn refuse_after_delay(&self) -> BoxFuture<'static, Response<Body>> {
-        let counter = self.refusal_counter.clone();
-        Box::pin(async move {
-            sleep(REFUSAL_DELAY).await;
-            drop(counter);
-            ApiError(create_overload_problem()).into_response()
-        })
     }
 }
 
@@ -84,6 +84,7 @@ impl Connection {
         server: Arc<Server>,
         number: u64,
         peer_address: IpAddr,
+        accepted_at: Instant,
         memory: Arc<TotalMemory>,
     ) -> Self {
         Self {
@@ -91,7 +92,8 @@ impl Connection {
             active_at_us: AtomicU64::new(server.started_at.elapsed().as_micros() as u64),
             server,
             peer_address,
-            has_had_request: AtomicBool::new(false),
+            accepted_at,
+            request_count: AtomicU64::new(0),
             is_authenticated: AtomicBool::new(false),
         }
     }
@@ -107,14 +109,18 @@ impl Connection {
     }
 
     pub fn has_had_request(&self) -> bool {
-        self.has_had_request.load(Relaxed)
+        self.request_count.load(Relaxed) > 0
     }
 
-    /// Returns false for a sign request whose team overloads the signer. Call it once per request.
-    pub fn admit_request<B>(&self, request: &Request<B>) -> bool {
+    /// Call it at the start of each request.
+    pub fn record_request(&self) {
         let active_at = self.server.started_at.elapsed();
         self.active_at_us.store(active_at.as_micros() as u64, Relaxed);
-        self.has_had_request.store(true, Relaxed);
+        self.request_count.fetch_add(1, Relaxed);
+    }
+
+    /// Returns false for a sign request whose team overloads the signer.
+    pub fn admit_request<B>(&self, request: &Request<B>) -> bool {
         self.server.api.engine.admit_sign_request(self.account.number, || {
             let is_sign = classify_path(request.uri().path()) == Some("sign");
             find_bearer_token(request.headers()).filter(|_| is_sign).map(TokenHash::from_token)
@@ -142,7 +148,7 @@ impl Connection {
         });
         let response = match is_admitted {
             true => self.route_request(request),
-            false => server.refuse_after_delay(),
+            false => self.refuse_after_delay(started_at, request, lingers),
         };
         async move {
             let mut response = response.await;
@@ -161,6 +167,32 @@ impl Connection {
             }
             response
         }
+    }
+
+    /// The delay of a first request includes the wait for its handshake. Its caller would otherwise
+    /// time out, and an HTTP/1.1 client would close the connection.
+    fn refuse_after_delay(
+        &self,
+        now: Instant,
+        request: Request<Body>,
+        reads_body: bool,
+    ) -> BoxFuture<'static, Response<Body>> {
+        let start = if self.request_count.load(Relaxed) == 1 { self.accepted_at } else { now };
+        let guard =
+            (request.version() < Version::HTTP_2).then(|| self.server.refusal_counter.clone());
+        let body = reads_body.then(|| request.into_body());
+        Box::pin(async move {
+            // Otherwise the body would linger in a task of its own.
+            let discard_body = async {
+                if let Some(mut body) = body {
+                    while let Some(Ok(_)) = body.frame().await {}
+                }
+                std::future::pending::<()>().await
+            };
+            let _ = timeout_at((start + REFUSAL_DELAY).into(), discard_body).await;
+            drop(guard);
+            ApiError(create_overload_problem()).into_response()
+        })
     }
 
     /// A plain request for one signature skips the router, which would double its cost in HTTP.
@@ -195,9 +227,8 @@ impl Connection {
 }
 
 impl Admission for Connection {
-    fn is_admitted(&self, authorization: &str) -> bool {
-        let hash_token = || authorization.strip_prefix("Bearer ").map(TokenHash::from_token);
-        self.server.api.engine.admit_sign_request(self.account.number, hash_token)
+    fn is_admitted(&self, token_hash: &TokenHash) -> bool {
+        self.server.api.engine.admit_sign_request(self.account.number, || Some(*token_hash))
     }
 
     fn count_refusals(&self, refusal_count: usize) {

@@ -1,6 +1,7 @@
 //! Clients that do not read, that leave requests open, or whose body is not what they mean.
 
 use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
@@ -263,8 +264,8 @@ fn a_burst_of_connections_takes_no_more_descriptors_than_the_limit() {
     assert!(!signer.read_log().contains("cannot accept a connection"));
 }
 
-#[test]
-fn refuses_an_overloading_team_at_the_head_while_another_is_served() {
+/// Returns a cluster with the slow key `hot`, and clients of two teams that the signer knows.
+fn start_slow_cluster() -> (Cluster, [Api; 2]) {
     // The flood stays within its team's share, so only the overload can refuse it.
     let (cluster, admin) = start_cluster("threads = 1\nqueue_capacity = 32768");
     admin.create_key(json!({"name": "hot", "params": "h5w8", "hash": "shake256"}));
@@ -273,8 +274,16 @@ fn refuses_an_overloading_team_at_the_head_while_another_is_served() {
     for api in [&heavy, &light] {
         expect_bytes(api.sign("hot", "makes the team known"));
     }
-    let runtime = Runtime::new().unwrap();
-    let senders = [(); 3].map(|()| runtime.block_on(connect_http2(&cluster)));
+    (cluster, [heavy, light])
+}
+
+/// Floods the signer until `runtime` ends, and returns the responses that refuse a request at its head.
+fn start_flood(
+    cluster: &Cluster,
+    heavy: &Api,
+    runtime: &Runtime,
+) -> Receiver<(http::response::Parts, Vec<u8>)> {
+    let senders = [(); 3].map(|()| runtime.block_on(connect_http2(cluster)));
     let (problem_sender, problems) = std::sync::mpsc::channel();
     // One core answers one connection's requests within their deadline.
     for sender in senders.iter().cycle().take(4000 * senders.len()) {
@@ -301,9 +310,58 @@ fn refuses_an_overloading_team_at_the_head_while_another_is_served() {
             }
         });
     }
+    problems
+}
+
+#[test]
+fn refuses_an_overloading_team_at_the_head_while_another_is_served() {
+    let ((cluster, [heavy, light]), runtime) = (start_slow_cluster(), Runtime::new().unwrap());
+    let problems = start_flood(&cluster, &heavy, &runtime);
     let (head, bytes) = problems.recv_timeout(WAIT_TIMEOUT).unwrap();
     assert_eq!((head.status.as_u16(), head.headers["retry-after"].as_bytes()), (503, &b"1"[..]));
     assert_eq!(head.headers["content-type"], "application/problem+json");
     assert_eq!(serde_json::from_slice::<serde_json::Value>(&bytes).unwrap()["code"], "unavailable");
     (0..10).for_each(|byte| drop(expect_bytes(light.sign("hot", [byte]))));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn closes_the_new_connections_of_an_overloading_http1_pool_and_of_no_other_host() {
+    let ((cluster, [heavy, light]), runtime) = (start_slow_cluster(), Runtime::new().unwrap());
+    let authority = std::fs::read(cluster.get_ca_path()).unwrap();
+    let create_client = |host_number| {
+        let builder = reqwest::Client::builder().no_proxy().http1_only().timeout(WAIT_TIMEOUT);
+        let builder = builder.tls_certs_only([reqwest::Certificate::from_pem(&authority).unwrap()]);
+        builder.local_address(Some([127, 0, 0, host_number].into())).build().unwrap()
+    };
+    let sign = |client: &reqwest::Client, api: &Api| {
+        let request = client.post(format!("{}/v1/keys/hot/sign", api.endpoint));
+        let response = request.bearer_auth(&api.token).send();
+        async { response.await?.error_for_status()?.bytes().await }
+    };
+    let sign_once =
+        |host_number| runtime.block_on(async { sign(&create_client(host_number), &light).await });
+    // Each keeps one connection, which it opens before the overload.
+    let pool = Vec::from_iter((0..400).map(|_| create_client(2)));
+    for client in &pool {
+        runtime.block_on(async { sign(client, &heavy).await }).unwrap();
+    }
+    sign_once(2).expect("an idle pool may grow");
+
+    let flood_runtime = Runtime::new().unwrap();
+    let _problems = start_flood(&cluster, &heavy, &flood_runtime);
+    for client in pool {
+        let heavy = heavy.clone();
+        flood_runtime.spawn(async move {
+            loop {
+                drop(sign(&client, &heavy).await);
+            }
+        });
+    }
+    wait_until("the pool's new connection is closed", || {
+        sign_once(2).err().filter(|it| it.is_connect())
+    });
+    (0..10).for_each(|_| drop(sign_once(3).expect("another host is served")));
+    drop(flood_runtime);
+    wait_until("the pool connects again", || sign_once(2).ok());
 }

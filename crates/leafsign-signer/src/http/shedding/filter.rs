@@ -1,21 +1,22 @@
 //! The state of a [`SheddingStream`](super::SheddingStream), without I/O.
 
+use std::collections::VecDeque;
 use std::sync::LazyLock;
 
 use bytes::{Buf, BytesMut};
+use leafsign_protocol::TokenHash;
 use tokio::io::ReadBuf;
 use tokio::time::Instant;
 
-use super::super::headers::classify_path;
 use super::super::problem::{PROBLEM_JSON, REFUSAL_BODY};
 use super::Mode;
 use super::frames::{
     ACK, DATA, END_HEADERS, END_STREAM, FrameHeader, FrameTracker, HEADER_LEN, HEADERS, MAX_VALUE,
     RST_STREAM, SETTINGS, WINDOW_UPDATE, append_frame,
 };
-use super::head::{Head, MAX_TOKEN_BYTES};
+use super::head::Head;
 use super::pending::{PendingRefusals, Refusal, StreamState};
-use super::recent::RecentRefusals;
+use super::recent;
 
 const PREFACE_LEN: usize = 24;
 /// The window of a connection and of a stream before any frame changes it.
@@ -60,7 +61,8 @@ pub struct Filter {
     last_stream_id: u32,
     last_passed_id: u32,
     refusals: PendingRefusals,
-    recent_refusals: RecentRefusals,
+    /// Of the latest requests that were admitted here, newest first.
+    pub admitted_ids: VecDeque<u32>,
     /// Discarded body bytes, which the client must get back for its send window.
     discarded_body_len: u32,
     /// The client's connection window is the sum of these two.
@@ -91,7 +93,7 @@ impl Filter {
             last_stream_id: 0,
             last_passed_id: 0,
             refusals: PendingRefusals::default(),
-            recent_refusals: RecentRefusals::default(),
+            admitted_ids: VecDeque::new(),
             discarded_body_len: 0,
             granted_bytes: DEFAULT_WINDOW_BYTES,
             spare_bytes: 0,
@@ -103,8 +105,12 @@ impl Filter {
         }
     }
 
-    /// Moves the frames for `h2` from `input` to `buffer`. `is_admitted` gets an `Authorization` value.
-    pub fn move_input(&mut self, buffer: &mut ReadBuf<'_>, is_admitted: impl Fn(&str) -> bool) {
+    /// Moves the frames for `h2` from `input` to `buffer`.
+    pub fn move_input(
+        &mut self,
+        buffer: &mut ReadBuf<'_>,
+        is_admitted: impl Fn(&TokenHash) -> bool,
+    ) {
         loop {
             let grant_len = self.grant.len().min(buffer.remaining());
             buffer.put_slice(&self.grant[..grant_len]);
@@ -208,7 +214,7 @@ impl Filter {
     }
 
     /// Decides whether the next frame passes. Returns false if `input` has too little of it.
-    fn start_frame(&mut self, is_admitted: impl Fn(&str) -> bool) -> bool {
+    fn start_frame(&mut self, is_admitted: impl Fn(&TokenHash) -> bool) -> bool {
         let Some(header) = self.input.first_chunk().map(FrameHeader::decode) else { return false };
         let frame_len = HEADER_LEN + header.payload_len;
         let is_inspected = matches!(header.kind, SETTINGS | WINDOW_UPDATE)
@@ -233,7 +239,7 @@ impl Filter {
         &mut self,
         header: FrameHeader,
         payload: Option<&[u8]>,
-        is_admitted: impl Fn(&str) -> bool,
+        is_admitted: impl Fn(&TokenHash) -> bool,
     ) -> bool {
         self.reset_count += u64::from(header.kind == RST_STREAM);
         match (header.kind, header.stream_id) {
@@ -288,7 +294,7 @@ impl Filter {
         &mut self,
         header: FrameHeader,
         block: &[u8],
-        is_admitted: impl Fn(&str) -> bool,
+        is_admitted: impl Fn(&TokenHash) -> bool,
     ) -> bool {
         let (FrameHeader { flags, stream_id, .. }, now) = (header, Instant::now());
         let is_shed = flags == END_HEADERS
@@ -297,7 +303,8 @@ impl Filter {
             && self.can_respond()
             && self.granted_bytes <= self.get_grant_limit()
             && !self.refusals.is_full()
-            && Head::parse(block).is_some_and(|head| self.is_refused(now, &head, is_admitted));
+            && Head::parse(block)
+                .is_some_and(|head| self.is_refused(now, stream_id, &head, is_admitted));
         if is_shed {
             self.refusals.push_stream(now, stream_id);
         }
@@ -308,22 +315,22 @@ impl Filter {
     fn is_refused(
         &mut self,
         now: Instant,
+        stream_id: u32,
         head: &Head,
-        is_admitted: impl Fn(&str) -> bool,
+        is_admitted: impl Fn(&TokenHash) -> bool,
     ) -> bool {
-        let is_sign_path =
-            || head.path.decode(&mut [0; 128]).and_then(classify_path) == Some("sign");
         let body_len = head.content_length.decode(&mut [0; 8]).and_then(|text| text.parse().ok());
         if body_len.is_none_or(|len: u32| len > MAX_BODY_BYTES) {
             return false;
         } else if self.mode == Mode::All {
-            return is_sign_path();
+            return recent::is_sign_path(head);
         }
-        self.recent_refusals.is_refused(now, head, || {
-            let buffer = &mut [0; MAX_TOKEN_BYTES];
-            is_sign_path()
-                && head.authorization.decode_prefix(buffer).is_some_and(|text| !is_admitted(text))
-        })
+        let admission = recent::check_admission(now, head, is_admitted);
+        if admission == Some(true) {
+            self.admitted_ids.truncate(MAX_UNDELIVERED_COUNT);
+            self.admitted_ids.push_front(stream_id);
+        }
+        admission == Some(false)
     }
 
     /// Returns whether the frame belongs to a request that was shed. `h2` takes a stream that it

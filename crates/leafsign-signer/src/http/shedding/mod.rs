@@ -25,6 +25,7 @@ use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
+use leafsign_protocol::TokenHash;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
@@ -45,8 +46,8 @@ pub(super) enum Mode {
 
 /// What decides about requests, and counts the refused ones.
 pub(super) trait Admission {
-    /// Returns whether a sign request with this `Authorization` header would be queued.
-    fn is_admitted(&self, authorization: &str) -> bool;
+    /// Returns whether a sign request with this token would be queued.
+    fn is_admitted(&self, token_hash: &TokenHash) -> bool;
 
     fn count_refusals(&self, refusal_count: usize);
 }
@@ -72,6 +73,12 @@ impl<'a, S: AsyncWrite + Unpin, A: Admission> SheddingStream<'a, S, A> {
 
     pub fn set_mode(&self, mode: Mode) {
         self.0.lock().filter.mode = mode;
+    }
+
+    /// Returns whether the filter has admitted a request that `h2` has just delivered. Asking again
+    /// would refuse many of those whose team is at its limit, at twenty times the cost.
+    pub fn has_admitted(&self, stream_id: u32) -> bool {
+        self.0.lock().filter.admitted_ids.contains(&stream_id)
     }
 
     /// Returns how many streams the client has reset.
@@ -133,7 +140,7 @@ impl<S: AsyncRead + Unpin, A: Admission> State<'_, S, A> {
     ) -> Poll<io::Result<()>> {
         let (Self { stream, admission, filter, .. }, earlier_len) = (self, buffer.filled().len());
         loop {
-            filter.move_input(buffer, |authorization| admission.is_admitted(authorization));
+            filter.move_input(buffer, |token_hash| admission.is_admitted(token_hash));
             if buffer.filled().len() > earlier_len || buffer.remaining() == 0 {
                 return Poll::Ready(Ok(()));
             } else if filter.awaits_delivery() {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use h2::client::{Builder, ResponseFuture, SendRequest};
-use leafsign_protocol::TICKET_SEPARATOR;
+use leafsign_protocol::{TICKET_SEPARATOR, format_token};
 use tokio::io::{DuplexStream, duplex};
 use tokio::time::sleep;
 
@@ -24,18 +24,23 @@ const DEFAULT_WINDOW_BYTES: u32 = 65_535;
 /// With every symbol of the short Huffman codes that a token or a path can have.
 const REFUSED: &str =
     "Bearer 0123456789_abcdefghijklmnopqrstuvwxyz-ABCDEFGHIJKLMNOPQRSTUVWXYZ./%=:&*,;";
+const REFUSED_SECRET: [u8; 32] = [1; 32];
 const ADMITTED: &str = "Bearer admitted";
 const SIGN_PATH: &str = "/v1/keys/key/sign";
 
 #[derive(Default)]
 struct Counts {
     delivered_count: AtomicUsize,
+    /// Of the delivered requests, those that need no second admission.
+    admitted_count: AtomicUsize,
     refusal_count: AtomicUsize,
 }
 
 impl Admission for Counts {
-    fn is_admitted(&self, authorization: &str) -> bool {
-        !authorization.starts_with(REFUSED)
+    fn is_admitted(&self, token_hash: &TokenHash) -> bool {
+        ![&REFUSED["Bearer ".len()..], &format_token(&REFUSED_SECRET)]
+            .map(TokenHash::from_token)
+            .contains(token_hash)
     }
 
     fn count_refusals(&self, refusal_count: usize) {
@@ -60,6 +65,8 @@ async fn serve(socket: DuplexStream, counts: Arc<Counts>) {
                 Poll::Pending => break,
             };
             counts.delivered_count.fetch_add(1, SeqCst);
+            let has_admitted = stream.has_admitted(sender.stream_id().into());
+            counts.admitted_count.fetch_add(has_admitted.into(), SeqCst);
             tokio::spawn(async move {
                 read_body(request.into_body()).await;
                 let mut body = sender.send_response(Response::new(()), false).unwrap();
@@ -263,8 +270,24 @@ async fn client_that_reads_late_gets_every_refusal_as_a_response() {
 #[tokio::test(start_paused = true)]
 async fn sheds_the_requests_of_a_token_with_a_ticket() {
     let (client, _) = connect(1 << 20, &create_builder(WIDE_WINDOW_BYTES)).await;
-    for (token, expected) in [(REFUSED, 503), (ADMITTED, 200)] {
-        let token = format!("{token}{TICKET_SEPARATOR}{}", "T".repeat(1500));
+    for (secret, expected) in [(REFUSED_SECRET, 503), ([2; 32], 200)] {
+        let token =
+            format!("Bearer {}{TICKET_SEPARATOR}{}", format_token(&secret), "T".repeat(1500));
         assert_eq!(call(&client, SIGN_PATH, &token, 32).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_request_whose_token_the_filter_has_checked_needs_no_second_admission() {
+    let (client, counts) = connect(1 << 20, &create_builder(WIDE_WINDOW_BYTES)).await;
+    for (path, token, len, expected_count) in [
+        (SIGN_PATH, ADMITTED, 32, 50),
+        (SIGN_PATH, "bearer admitted", 32, 0),
+        (SIGN_PATH, ADMITTED, 20_000, 0),
+        ("/v1/keys/key/freeze", ADMITTED, 32, 0),
+    ] {
+        counts.admitted_count.store(0, SeqCst);
+        assert_eq!(join_all((0..50).map(|_| call(&client, path, token, len))).await, [200; 50]);
+        assert_eq!(counts.admitted_count.load(SeqCst), expected_count, "{path} {token} {len}");
     }
 }
