@@ -44,6 +44,10 @@ pub struct AgeOptions {
     /// Give each replica its own copy of the indexes, so that they share no page cache
     #[arg(long = "copy-indexes")]
     pub copies_indexes: bool,
+    /// Write the history in this empty directory, such as one on a tmpfs, which takes a fraction of
+    /// the time. Its full segments stay there, and each replica gets a copy of all other files.
+    #[arg(long, value_name = "DIRECTORY")]
+    pub segment_directory: Option<PathBuf>,
 }
 
 impl AgeOptions {
@@ -164,7 +168,18 @@ pub fn age_data_directories(directories: &[PathBuf], options: &AgeOptions) -> Re
         );
     }
     let storage_options = StorageOptions { thread_count: 2, ..StorageOptions::default() };
-    let archive = Archive::open(file_systems[0].clone(), &storage_options, checkpoint.archive_len)?;
+    let (source, source_files, targets) = match &options.segment_directory {
+        None => (&directories[0], file_systems[0].clone(), &directories[1..]),
+        Some(source) => {
+            std::fs::create_dir_all(source)?;
+            ensure!(source.read_dir()?.next().is_none(), "{} is not empty", source.display());
+            for name in list_archive_files(&directories[0])? {
+                std::fs::copy(directories[0].join(&name), source.join(&name))?;
+            }
+            (source, Arc::new(OsFileSystem::open(source)?), directories)
+        }
+    };
+    let archive = Archive::open(source_files, &storage_options, checkpoint.archive_len)?;
     let real_counts = count_bindings(&archive)?;
     ensure!(!real_counts.is_empty(), "the checkpoint's archive has no binding");
     let simulated_binding_count = options.get_binding_count();
@@ -177,9 +192,11 @@ pub fn age_data_directories(directories: &[PathBuf], options: &AgeOptions) -> Re
     let archive_len = archive.len();
     let last_segment = Archive::format_segment_name((archive_len - 1) / archive.get_segment_len());
     drop(archive);
-    for directory in &directories[1..] {
-        link_archive(&directories[0], directory, &last_segment, options.copies_indexes)?;
-    }
+    std::thread::scope(|scope| {
+        let link_target = |target| link_archive(source, target, &last_segment, options);
+        let threads = Vec::from_iter(targets.iter().map(|it| scope.spawn(move || link_target(it))));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("no thread panics"))
+    })?;
     rustix::fs::syncfs(File::open(&directories[0])?)?;
     let checkpoint = Checkpoint { archive_len, ..checkpoint };
     file_systems.iter().try_for_each(|it| write_checkpoint(&**it, Some(&checkpoint)))?;
@@ -249,16 +266,20 @@ fn link_archive(
     source: &Path,
     target: &Path,
     last_segment: &str,
-    copies_indexes: bool,
+    options: &AgeOptions,
 ) -> Result<()> {
+    let source = std::path::absolute(source)?;
     for name in list_archive_files(target)? {
         std::fs::remove_file(target.join(name))?;
     }
-    for name in list_archive_files(source)? {
+    for name in list_archive_files(&source)? {
         let is_full_segment = Archive::parse_segment_name(&name).is_some() && name != last_segment;
-        match is_full_segment || Archive::is_index_file(&name) && !copies_indexes {
-            true => std::fs::hard_link(source.join(&name), target.join(&name))?,
-            false => _ = std::fs::copy(source.join(&name), target.join(&name))?,
+        let is_shared = is_full_segment || Archive::is_index_file(&name) && !options.copies_indexes;
+        let (from, to) = (source.join(&name), target.join(&name));
+        match options.segment_directory {
+            Some(_) if is_full_segment => std::os::unix::fs::symlink(from, to)?,
+            None if is_shared => std::fs::hard_link(from, to)?,
+            _ => _ = std::fs::copy(from, to)?,
         }
     }
     Ok(())

@@ -22,7 +22,7 @@ use crate::{Archive, Result};
 
 /// No release appends a blob of this kind.
 const FILLER_KIND: u8 = 0;
-const THREAD_COUNT: usize = 4;
+const THREAD_COUNT: usize = 8;
 /// Per chunk of a run. Those of a full run fill two pages of fences.
 const DIGEST_COUNT: u64 = 32;
 

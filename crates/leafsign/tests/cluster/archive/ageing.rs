@@ -16,6 +16,7 @@ fn aged_ledger_converts_its_index_and_answers_its_first_retries() {
         full_key_count: 0,
         has_partitions: false,
         copies_indexes: true,
+        segment_directory: None,
     };
     let report = age_cluster(&fixture.cluster, &options).unwrap();
     assert_eq!(report.real_binding_count, 40);

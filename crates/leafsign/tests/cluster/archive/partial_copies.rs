@@ -21,6 +21,7 @@ fn start_aged_ledger(years: f64) -> (Fixture, Vec<Signature>) {
         full_key_count: 0,
         has_partitions: true,
         copies_indexes: true,
+        segment_directory: None,
     };
     age_cluster(&fixture.cluster, &options).unwrap();
     fixture.cluster.wait_until_ready();
