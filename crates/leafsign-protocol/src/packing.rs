@@ -9,7 +9,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use self::list::{Packable, PackedList};
+pub use self::list::{Packable, PackedFields, PackedList};
 
 /// Shorter texts are never stored as hexadecimal digits, so most need no check.
 const MIN_HEX_DIGIT_COUNT: usize = 12;
@@ -20,12 +20,14 @@ pub struct Unpacker<'a> {
     pub input: &'a [u8],
     /// The encoding of the attributes that are being unpacked.
     pub(crate) pending: Vec<u8>,
+    /// The packed bytes of the latest request's ID, digest and annotations, which start its item.
+    pub(crate) fields_len: usize,
     shared: BytesMut,
 }
 
 impl<'a> Unpacker<'a> {
     pub fn new(input: &'a [u8]) -> Self {
-        Self { input, pending: Vec::new(), shared: BytesMut::new() }
+        Self { input, pending: Vec::new(), fields_len: 0, shared: BytesMut::new() }
     }
 
     pub fn take_array<const N: usize>(&mut self) -> Option<[u8; N]> {

@@ -12,7 +12,7 @@ use leafsign_lms::KeyParams;
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::login::LoginRule;
 use leafsign_protocol::operator::RevokedCertificates;
-use leafsign_protocol::packing::PackedList;
+use leafsign_protocol::packing::{PackedFields, PackedList};
 use leafsign_protocol::{
     Attributes, DeviceProfile, Epoch, FencingToken, KeyId, LogPosition, Mark, MessageDigest,
     Refusal, RequestId, SessionId, Slot, TeamId, TokenHash, decode, encode,
@@ -218,6 +218,9 @@ pub struct SignBatch {
     pub origin: Origin,
     pub fencing_token: FencingToken,
     pub items: PackedList<SignItem>,
+    /// Of the signer's requests, while the leader decides them.
+    #[serde(skip)]
+    pub packed_fields: Option<PackedFields>,
 }
 
 /// One request. One that is refused or deferred has no request ID, and only a binding has annotations.

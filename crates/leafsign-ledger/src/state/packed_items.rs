@@ -26,13 +26,13 @@ impl Packable for SignItem {
         self.request_id.len() + self.annotations.as_encoded().len()
     }
 
-    fn pack(&self, base: Option<&Self>, output: &mut Vec<u8>) {
+    fn pack(&self, base: Option<&Self>, fields: Option<&[u8]>, output: &mut Vec<u8>) {
         let subjects = (self.team_id, self.key_index);
         let has_credential = base.is_none_or(|base| base.credential_id != self.credential_id);
         let has_subjects = base.is_none_or(|base| (base.team_id, base.key_index) != subjects);
         let flags = (u8::from(has_credential) * HAS_CREDENTIAL)
             | (u8::from(has_subjects) * HAS_TEAM_AND_KEY);
-        self.get_fields().pack(base.map(Self::get_fields), flags, output);
+        self.get_fields().pack(base.map(Self::get_fields), fields, flags, output);
         if has_credential {
             output.extend_from_slice(&self.credential_id.to_le_bytes());
         }

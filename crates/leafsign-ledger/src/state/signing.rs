@@ -48,7 +48,7 @@ impl LedgerState {
 
     pub(super) fn apply_sign_batch(
         &mut self,
-        SignBatch { origin, fencing_token, items }: SignBatch,
+        SignBatch { origin, fencing_token, items, .. }: SignBatch,
         records: &mut Records<'_>,
         effects: &mut Effects,
     ) -> Result<(), StorageError> {

@@ -2,7 +2,8 @@
 
 use std::fmt;
 use std::marker::PhantomData;
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
+use std::sync::Arc;
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -19,13 +20,17 @@ const TYPICAL_ITEM_LEN: usize = 64;
 
 /// An item that can be stored as its difference from a `base`, which the first item lacks.
 pub trait Packable: Sized {
+    /// Whether a decoded list keeps its [`PackedFields`].
+    const KEEPS_FIELDS: bool = false;
+
     /// Items with the same value are good bases for each other. Any value is correct.
     fn get_group_id(&self) -> u64;
 
     /// Returns the bytes of the texts that a later item can repeat.
     fn get_text_len(&self) -> usize;
 
-    fn pack(&self, base: Option<&Self>, output: &mut Vec<u8>);
+    /// `fields` is this item's part of a [`PackedFields`], which has the same `base`.
+    fn pack(&self, base: Option<&Self>, fields: Option<&[u8]>, output: &mut Vec<u8>);
 
     /// Returns `None` for malformed input.
     fn unpack(base: Option<&Self>, unpacker: &mut Unpacker<'_>) -> Option<Self>;
@@ -36,11 +41,35 @@ pub struct PackedList<T> {
     items: Vec<T>,
     /// Selects the encoding. Set it only from cluster version 5 on; decoding sets it as it was sent.
     pub is_packed: bool,
+    /// Any mutable access to `items` removes it.
+    fields: Option<PackedFields>,
+}
+
+/// The received bytes of each item's ID, digest and annotations. A replica sends the same requests on
+/// in an entry and in a reply, and copying those bytes takes a fraction of the time of packing them.
+#[derive(Clone, Debug)]
+pub struct PackedFields(Arc<(Vec<u8>, Vec<FieldsLocation>)>);
+
+#[derive(Debug)]
+struct FieldsLocation {
+    base_distance: usize,
+    range: Range<usize>,
 }
 
 impl<T> PackedList<T> {
     pub fn new(items: Vec<T>, is_packed: bool) -> Self {
-        Self { items, is_packed }
+        Self { items, is_packed, fields: None }
+    }
+
+    pub fn find_packed_fields(&self) -> Option<PackedFields> {
+        self.fields.clone()
+    }
+
+    /// `fields` must be those of a list with the same IDs, digests and annotations, in the same order.
+    pub fn set_packed_fields(&mut self, fields: Option<PackedFields>) {
+        let item_count = fields.as_ref().map_or(self.len(), |fields| fields.0.1.len());
+        assert_eq!(item_count, self.len(), "`fields` are those of another list");
+        self.fields = fields;
     }
 
     pub fn into_vec(self) -> Vec<T> {
@@ -53,6 +82,14 @@ impl<T: Packable> PackedList<T> {
     fn pack_items(&self) -> Vec<u8> {
         let mut output = Vec::with_capacity(TYPICAL_ITEM_LEN * (self.len() + 2));
         append_varint(&mut output, self.len() as u64);
+        if let Some((bytes, locations)) = self.fields.as_ref().map(|fields| &*fields.0) {
+            for (index, FieldsLocation { base_distance, range }) in locations.iter().enumerate() {
+                append_varint(&mut output, *base_distance as u64);
+                let base = find_base(&self[..index], *base_distance);
+                self[index].pack(base, Some(&bytes[range.clone()]), &mut output);
+            }
+            return output;
+        }
         // The ID of each group, and the index of its latest item.
         let mut groups = Vec::<(u64, usize)>::new();
         for (index, item) in self.iter().enumerate() {
@@ -66,24 +103,34 @@ impl<T: Packable> PackedList<T> {
                 }
             };
             append_varint(&mut output, distance as u64);
-            item.pack(index.checked_sub(distance).map(|index| &self[index]), &mut output);
+            item.pack(find_base(&self[..index], distance), None, &mut output);
         }
         output
     }
 
-    fn unpack_items(bytes: &[u8]) -> Option<Vec<T>> {
+    fn unpack_items(bytes: &[u8]) -> Option<Self> {
         let mut unpacker = Unpacker::new(bytes);
         let item_count = usize::try_from(take_varint(&mut unpacker.input)?).ok()?;
         // Each item has a digest.
         let mut items = Vec::with_capacity(item_count.min(bytes.len() / 32));
-        for index in 0..item_count {
-            let distance = usize::try_from(take_varint(&mut unpacker.input)?).ok()?;
-            let base = index.checked_sub(distance).and_then(|index| items.get(index));
-            let item = T::unpack(base, &mut unpacker)?;
+        let mut locations = Vec::with_capacity(if T::KEEPS_FIELDS { items.capacity() } else { 0 });
+        for _ in 0..item_count {
+            let base_distance = usize::try_from(take_varint(&mut unpacker.input)?).ok()?;
+            let start = bytes.len() - unpacker.input.len();
+            let item = T::unpack(find_base(&items, base_distance), &mut unpacker)?;
             items.push(Some(item).filter(|item| item.get_text_len() <= MAX_TEXT_LEN)?);
+            if T::KEEPS_FIELDS {
+                let range = start..start + unpacker.fields_len;
+                locations.push(FieldsLocation { base_distance, range });
+            }
         }
-        unpacker.input.is_empty().then_some(items)
+        let fields = T::KEEPS_FIELDS.then(|| PackedFields(Arc::new((bytes.to_vec(), locations))));
+        unpacker.input.is_empty().then_some(Self { items, is_packed: true, fields })
     }
+}
+
+fn find_base<T>(earlier_items: &[T], distance: usize) -> Option<&T> {
+    earlier_items.get(earlier_items.len().checked_sub(distance)?)
 }
 
 impl<T: Packable + Serialize> Serialize for PackedList<T> {
@@ -115,8 +162,10 @@ impl<'de, T: Packable + Deserialize<'de>> Visitor<'de> for ListVisitor<T> {
         let create_error = || A::Error::custom("the list is malformed");
         let item_count: u64 = input.next_element()?.ok_or_else(create_error)?;
         if item_count == PACKED_MARKER {
-            let items = input.next_element()?.and_then(PackedList::unpack_items);
-            return Ok(PackedList::new(items.ok_or_else(create_error)?, true));
+            return input
+                .next_element()?
+                .and_then(PackedList::unpack_items)
+                .ok_or_else(create_error);
         }
         (0..item_count).map(|_| input.next_element()?.ok_or_else(create_error)).collect()
     }
@@ -150,6 +199,7 @@ impl<T> Deref for PackedList<T> {
 
 impl<T> DerefMut for PackedList<T> {
     fn deref_mut(&mut self) -> &mut Vec<T> {
+        self.fields = None;
         &mut self.items
     }
 }

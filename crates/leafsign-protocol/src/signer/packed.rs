@@ -25,9 +25,14 @@ pub struct RequestFields<Id, Map> {
 }
 
 impl RequestFields<&RequestId, &Attributes> {
-    /// Also stores the low 6 bits of `flags`.
+    /// Also stores the low 6 bits of `flags`. `packed` has these fields for the same `base`.
     #[inline]
-    pub fn pack(self, base: Option<Self>, flags: u8, output: &mut Vec<u8>) {
+    pub fn pack(self, base: Option<Self>, packed: Option<&[u8]>, flags: u8, output: &mut Vec<u8>) {
+        if let Some(packed @ [packed_flags, rest @ ..]) = packed {
+            debug_assert!(self.is_packed_as(packed, base), "`packed` is of another request");
+            output.push(flags << FIRST_CALLER_BIT | packed_flags & (IS_ID_DEFAULT | IS_ID_QUOTED));
+            return output.extend_from_slice(rest);
+        }
         let is_id_default = self.request_id.is_default_for(&self.message_digest);
         output.push(
             flags << FIRST_CALLER_BIT
@@ -44,6 +49,13 @@ impl RequestFields<&RequestId, &Attributes> {
             None => self.annotations.pack_delta(&Attributes::default(), output),
         }
     }
+
+    fn is_packed_as(&self, packed: &[u8], base: Option<Self>) -> bool {
+        RequestFields::unpack(base, &mut Unpacker::new(packed)).is_some_and(|(fields, _)| {
+            (&fields.request_id, fields.is_id_quoted, fields.message_digest, &fields.annotations)
+                == (self.request_id, self.is_id_quoted, self.message_digest, self.annotations)
+        })
+    }
 }
 
 impl RequestFields<RequestId, Attributes> {
@@ -53,6 +65,7 @@ impl RequestFields<RequestId, Attributes> {
         base: Option<RequestFields<&RequestId, &Attributes>>,
         unpacker: &mut Unpacker<'_>,
     ) -> Option<(Self, u8)> {
+        let input_len = unpacker.input.len();
         let [flags] = unpacker.take_array()?;
         let message_digest = MessageDigest(unpacker.take_array()?);
         let request_id = if flags & IS_ID_DEFAULT != 0 {
@@ -68,6 +81,7 @@ impl RequestFields<RequestId, Attributes> {
             Some(base) => Attributes::unpack_delta(base.annotations, unpacker),
             None => Attributes::unpack_delta(&Attributes::default(), unpacker),
         }?;
+        unpacker.fields_len = input_len - unpacker.input.len();
         let is_id_quoted = flags & IS_ID_QUOTED != 0;
         let fields = Self { request_id, is_id_quoted, message_digest, annotations };
         Some((fields, flags >> FIRST_CALLER_BIT))
@@ -82,6 +96,8 @@ impl SignRequest {
 }
 
 impl Packable for SignRequest {
+    const KEEPS_FIELDS: bool = true;
+
     fn get_group_id(&self) -> u64 {
         self.token_hash.get_prefix()
     }
@@ -90,14 +106,14 @@ impl Packable for SignRequest {
         self.key_name.len() + self.request_id.len() + self.annotations.as_encoded().len()
     }
 
-    fn pack(&self, base: Option<&Self>, output: &mut Vec<u8>) {
+    fn pack(&self, base: Option<&Self>, fields: Option<&[u8]>, output: &mut Vec<u8>) {
         let has_token = base.is_none_or(|base| base.token_hash != self.token_hash);
         let has_key_name = base.is_none_or(|base| base.key_name != self.key_name);
         let has_expected_key = base.is_none_or(|base| base.expected_key != self.expected_key);
         let flags = (u8::from(has_token) * HAS_TOKEN)
             | (u8::from(has_key_name) * HAS_KEY_NAME)
             | (u8::from(has_expected_key) * HAS_EXPECTED_KEY);
-        self.get_fields().pack(base.map(Self::get_fields), flags, output);
+        self.get_fields().pack(base.map(Self::get_fields), fields, flags, output);
         if has_token {
             output.extend_from_slice(&self.token_hash.0);
         }
@@ -143,8 +159,8 @@ impl Packable for SignResult {
         self.request.get_text_len()
     }
 
-    fn pack(&self, base: Option<&Self>, output: &mut Vec<u8>) {
-        self.request.pack(base.map(|base| &base.request), output);
+    fn pack(&self, base: Option<&Self>, fields: Option<&[u8]>, output: &mut Vec<u8>) {
+        self.request.pack(base.map(|base| &base.request), fields, output);
         match (&self.result, base.map(|base| &base.result)) {
             (Ok(leaf), Some(Ok(base_leaf)))
                 if leaf.leaf_index > base_leaf.leaf_index
@@ -213,6 +229,39 @@ mod tests {
             let (decoded, next_field): (PackedList<SignResult>, u8) = decode(&frame).unwrap();
             prop_assert_eq!((decoded.is_packed, next_field), (is_packed, 9));
             prop_assert_eq!(encode(&*decoded), encode(&results));
+        }
+
+        #[test]
+        fn reuses_the_received_fields_until_an_item_changes(
+            results in prop::collection::vec(generate_result(), 1..30),
+        ) {
+            let requests = Vec::from_iter(results.iter().map(|result| result.request.clone()));
+            let frame = encode(&PackedList::new(requests, true));
+            let mut requests = decode::<PackedList<SignRequest>>(&frame).unwrap();
+            prop_assert_eq!(encode(&requests), frame);
+
+            let mut reply = PackedList::new(results, true);
+            let expected = encode(&reply);
+            reply.set_packed_fields(Some(requests.find_packed_fields().unwrap()));
+            prop_assert_eq!(encode(&reply), expected);
+
+            requests[0].message_digest.0[0] ^= 8;
+            let decoded = decode::<PackedList<SignRequest>>(&encode(&requests)).unwrap();
+            prop_assert_eq!(encode(&*decoded), encode(&*requests));
+        }
+
+        #[test]
+        fn sends_an_altered_list_on_with_the_same_requests(
+            results in prop::collection::vec(generate_result(), 0..5),
+            changes in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4),
+        ) {
+            let requests = results.into_iter().map(|result| result.request).collect();
+            let mut frame = encode(&PackedList::new(requests, true)).to_vec();
+            changes.into_iter().for_each(|(index, byte)| *index.get_mut(&mut frame) = byte % 4);
+            if let Ok(received) = decode::<PackedList<SignRequest>>(&frame) {
+                let forwarded = decode::<PackedList<SignRequest>>(&encode(&received)).unwrap();
+                prop_assert_eq!(encode(&*forwarded), encode(&*received));
+            }
         }
 
         #[test]

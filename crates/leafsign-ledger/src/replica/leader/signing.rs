@@ -84,6 +84,7 @@ impl Leader {
             origin,
             fencing_token: *fencing_token,
             items: requests.iter().map(create_item).collect(),
+            packed_fields: requests.find_packed_fields(),
         })
     }
 
@@ -135,7 +136,11 @@ impl Leader {
         if self.can_refuse_without_entry(summary, &batch) {
             return self.unlogged_refusals.push(batch.origin);
         }
-        batch.items.iter_mut().for_each(SignItem::remove_unused_fields);
+        // Only a binding keeps all the fields of its request.
+        match used_keys.len() == batch.items.len() {
+            true => batch.items.set_packed_fields(batch.packed_fields.take()),
+            false => batch.items.iter_mut().for_each(SignItem::remove_unused_fields),
+        }
         used_keys.sort_unstable();
         used_keys.dedup();
         for key_index in used_keys {

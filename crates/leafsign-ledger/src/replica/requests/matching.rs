@@ -33,7 +33,7 @@ pub fn match_reply(
         (SignerCommand::Sign { requests, .. }, Reply::Signed { items, leases })
             if requests.len() == items.len() =>
         {
-            let is_packed = requests.is_packed;
+            let (is_packed, packed_fields) = (requests.is_packed, requests.find_packed_fields());
             let mut credential_ids = CredentialIds::default();
             let mut pairs = requests.iter().zip(&items);
             pairs
@@ -41,7 +41,8 @@ pub fn match_reply(
                 .then_some(())?;
             let pairs = requests.into_iter().zip(items);
             let results = pairs.map(|(request, item)| SignResult { request, result: item.result });
-            let results = PackedList::new(results.collect(), is_packed);
+            let mut results = PackedList::new(results.collect(), is_packed);
+            results.set_packed_fields(packed_fields);
             Outcome::Signed { results, leases, has_other_copies }
         }
         (SignerCommand::Sign { .. }, Reply::Answer(Answer::StaleFencingToken)) => {

@@ -81,6 +81,7 @@ fn refuses_a_stale_fencing_token_and_skips_the_leaf() {
     for (leaf, fencing_token) in (0..).zip(stale_tokens) {
         let items = vec![create_item("a", Verdict::Bind(leaf))];
         fixture.apply([Decision::Sign(SignBatch {
+            packed_fields: None,
             origin: ORIGIN,
             fencing_token,
             items: items.into(),

@@ -152,7 +152,7 @@ impl Fixture {
     pub fn create_sign_batch(&self, session: u64, items: Vec<SignItem>) -> Decision {
         let fencing_token = FencingToken { epoch: self.state.header.epoch, counter: session };
         let items = PackedList::new(items, self.state.header.has_version_5());
-        Decision::Sign(SignBatch { origin: ORIGIN, fencing_token, items })
+        Decision::Sign(SignBatch { origin: ORIGIN, fencing_token, items, packed_fields: None })
     }
 
     /// Returns each item's leaf within the key, or its refusal.
