@@ -125,15 +125,29 @@ impl RequestIndex {
                 }
             }
         }
-        are_all_absent &= deferrable.is_empty() && self.placeholders.is_empty();
         if !deferrable.is_empty() {
+            let requests = Vec::from_iter(deferrable.iter().map(ReadTask::get_key));
             self.read_retries(deferrable)?;
+            requests.into_iter().for_each(|it| are_all_absent &= self.cache_false_match(it));
         }
+        are_all_absent &= self.placeholders.is_empty();
         let flushed_len = self.catalog.segments.get_flushed_len();
         if are_all_absent && self.open_memtable.range.end == flushed_len {
             self.results.unbound_batch_start = Some(flushed_len);
         }
         Ok(are_all_absent)
+    }
+
+    /// Returns whether a finished read shows that no run lists `request`, which a filter has matched.
+    /// The probe must have covered the closed memtables.
+    fn cache_false_match(&mut self, request: RequestKey) -> bool {
+        let is_absent = self.results.find_retry(request).is_some_and(|listed| {
+            listed.records.is_empty() && listed.end >= self.view.get_indexed_len()
+        });
+        if is_absent {
+            self.results.insert_absent(request, self.open_memtable.range.start);
+        }
+        is_absent
     }
 
     pub fn has_deferred(&self) -> bool {
