@@ -466,14 +466,11 @@ impl Catalog {
     fn replace_key_filter(&self, builder: &Builder<'_>, key_id: u64) -> Result<()> {
         let view = self.get_view();
         // A review during the previous build has requested it again.
-        let covered_len = self.filters.find_key_filter(key_id).map_or(0, |it| it.covered_len);
-        if covered_len >= view.partitions.get_covered_len() {
-            return Ok(());
-        }
+        let Some(grade) = self.find_due_grade(&view, key_id) else { return Ok(()) };
         // The budget has no room for both.
         let old_filter = self.filters.key_filters.write().remove(&key_id);
         drop(old_filter);
-        let filter = Arc::new(builder.build_key_filter(&view.partitions, key_id)?);
+        let filter = Arc::new(builder.build_key_filter(&view.partitions, key_id, grade)?);
         let state = self.state.lock();
         if state.content_version == view.content_version {
             self.filters.key_filters.write().insert(key_id, filter);

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::key_filter::{FALSE_POSITIVE_RATES, MAX_GRADE};
+
 /// The weight that a lookup keeps at each review. With a review every 5 s, it halves in a minute.
 const DECAY_FACTOR: f64 = 0.944;
 /// A key is idle below this weight, which a single lookup has after 10 minutes.
@@ -28,7 +30,8 @@ pub struct FilterBudget {
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub struct Grant {
     pub has_run_filters: bool,
-    pub has_key_filter: bool,
+    /// It is 0 without a key filter.
+    pub key_filter_grade: usize,
 }
 
 /// What the filters of one key would take.
@@ -37,7 +40,7 @@ pub struct FilterLens {
     /// The runs that have the key, and that no partition covers.
     pub run_count: u32,
     pub run_filters_len: u64,
-    /// It is 0 if no partition has the key.
+    /// At the highest grade. It is 0 if no partition has the key.
     pub key_filter_len: u64,
 }
 
@@ -73,7 +76,7 @@ impl FilterBudget {
     pub fn admit_key(&mut self, key_id: u64, lens: FilterLens) -> Grant {
         self.find_grant(key_id).unwrap_or_else(|| {
             let has_run_filters = self.take_bytes(lens.run_filters_len);
-            let grant = Grant { has_run_filters, has_key_filter: false };
+            let grant = Grant { has_run_filters, key_filter_grade: 0 };
             self.keys.insert(key_id, KeyUse { weight: 1.0, grant });
             grant
         })
@@ -102,27 +105,33 @@ impl FilterBudget {
         let mut candidates = Vec::new();
         for (&key_id, KeyUse { weight, grant }) in &mut self.keys {
             let FilterLens { run_count, run_filters_len, key_filter_len } = lens[&key_id];
-            let Grant { has_run_filters, has_key_filter } = std::mem::take(grant);
+            let Grant { has_run_filters, key_filter_grade } = std::mem::take(grant);
             let compute_score = |read_count: f64, len: u64, is_loaded: bool| {
                 let factor = if is_loaded { HYSTERESIS_FACTOR } else { 1.0 };
                 factor * *weight * read_count / len.max(1) as f64
             };
             let read_count = READS_PER_RUN * f64::from(run_count.max(1));
             let score = compute_score(read_count, run_filters_len, has_run_filters);
-            candidates.push((score, key_id, run_filters_len, false));
+            candidates.push((score, key_id, run_filters_len, None));
             let repays_build = *weight * BUILT_LEN_PER_READ >= key_filter_len as f64;
-            if key_filter_len > 0 && (has_key_filter || repays_build) {
-                let score = compute_score(1.0, key_filter_len, has_key_filter);
-                candidates.push((score, key_id, key_filter_len, true));
+            if key_filter_len > 0 && (key_filter_grade > 0 || repays_build) {
+                // Each grade adds as many bytes as the one before, and saves fewer reads.
+                let len = key_filter_len.div_ceil(MAX_GRADE as u64);
+                for grade in 1..=MAX_GRADE {
+                    let read_count = FALSE_POSITIVE_RATES[grade - 1] - FALSE_POSITIVE_RATES[grade];
+                    let score = compute_score(read_count, len, grade <= key_filter_grade);
+                    candidates.push((score, key_id, len, Some(grade)));
+                }
             }
         }
         candidates.sort_by(|left, right| right.0.total_cmp(&left.0));
-        for (_, key_id, len, is_key_filter) in candidates {
+        for (_, key_id, len, grade) in candidates {
             let is_granted = self.take_bytes(len);
             let grant = &mut self.keys.get_mut(&key_id).expect("a candidate has a key").grant;
-            match is_key_filter {
-                true => grant.has_key_filter = is_granted,
-                false => grant.has_run_filters = is_granted,
+            match grade {
+                Some(grade) if is_granted => grant.key_filter_grade = grade,
+                Some(_) => {}
+                None => grant.has_run_filters = is_granted,
             }
         }
     }
@@ -145,7 +154,7 @@ mod tests {
         let lookup_counts = counts.iter().copied().collect();
         let usage = KeyUsage { lookup_counts, ..KeyUsage::default() };
         budget.review_grants(max_len, usage, &(0..10).map(|key_id| (key_id, LENS)).collect());
-        [|it: Grant| it.has_run_filters, |it: Grant| it.has_key_filter].map(|is_granted| {
+        [|it: Grant| it.has_run_filters, |it: Grant| it.key_filter_grade > 0].map(|is_granted| {
             budget.list_keys().filter(|it| is_granted(it.1)).map(|it| it.0).collect()
         })
     }
@@ -157,13 +166,24 @@ mod tests {
         assert_eq!(grants, [true, true, false, true]);
     }
 
+    /// Returns the grades of the keys 1 to 3.
+    fn review_grades(budget: &mut FilterBudget, counts: &[(u64, u32)]) -> [usize; 3] {
+        assert_eq!(review(budget, 110 * MB, counts)[0], [1, 2, 3]);
+        [1, 2, 3].map(|key_id| budget.find_grant(key_id).unwrap().key_filter_grade)
+    }
+
     #[test]
-    fn gives_the_key_filter_to_the_hottest_key_and_follows_a_clear_change() {
-        let (mut budget, max_len) = (FilterBudget::default(), 150 * MB);
-        let counts = [(1, 50_000), (2, 40_000), (3, 10)];
-        assert_eq!(review(&mut budget, max_len, &counts), [vec![1, 2, 3], vec![1]]);
-        assert_eq!(review(&mut budget, max_len, &[(2, 30_000)])[1], [1]);
-        assert_eq!(review(&mut budget, max_len, &[(2, 100_000)])[1], [2]);
+    fn gives_the_finest_filter_to_a_hot_key_and_follows_a_clear_change() {
+        let budget = &mut FilterBudget::default();
+        assert_eq!(review_grades(budget, &[(1, 500_000), (2, 10_000), (3, 10)]), [3, 0, 0]);
+        assert_eq!(review_grades(budget, &[(2, 10_000)]), [3, 0, 0]);
+        assert_eq!(review_grades(budget, &[(2, 100_000_000)]), [0, 3, 0]);
+    }
+
+    #[test]
+    fn gives_coarse_filters_to_keys_with_similar_rates() {
+        let counts = [(1, 50_000), (2, 40_000), (3, 10_000)];
+        assert_eq!(review_grades(&mut FilterBudget::default(), &counts), [1, 1, 1]);
     }
 
     #[test]

@@ -8,6 +8,7 @@ use foldhash::HashMap;
 use super::Catalog;
 use super::filter::Filter;
 use super::filter_budget::KeyUsage;
+use super::key_filter::KeyFilter;
 use super::run::Run;
 use super::view::IndexView;
 use crate::Result;
@@ -89,7 +90,9 @@ impl Catalog {
 
         // Each `removed` is freed after its lock is released.
         let get_grant = |key_id: &u64| grants.get(key_id).copied().unwrap_or_default();
-        let lacks_grant = |key_id: &u64, _: &mut _| !get_grant(key_id).has_key_filter;
+        let lacks_grant = |key_id: &u64, filter: &mut Arc<KeyFilter>| {
+            filter.grade > get_grant(key_id).key_filter_grade
+        };
         let removed = Vec::from_iter(filters.key_filters.write().extract_if(lacks_grant));
         drop(removed);
         let covered_lens = HashMap::from_iter(
@@ -106,11 +109,16 @@ impl Catalog {
             let removed = Vec::from_iter(run.filters.write().extract_if(is_unused));
             drop(removed);
         }
-        let covered_len = view.partitions.get_covered_len();
-        let is_outdated = |key_id: &u64| {
-            get_grant(key_id).has_key_filter && covered_lens.get(key_id) < Some(&covered_len)
-        };
-        lens.into_keys().filter(is_outdated).collect()
+        lens.into_keys().filter(|key_id| self.find_due_grade(&view, *key_id).is_some()).collect()
+    }
+
+    /// Returns the grade of the key filter that `key_id` is granted, unless it has an up-to-date one.
+    pub(super) fn find_due_grade(&self, view: &IndexView, key_id: u64) -> Option<usize> {
+        let grade = self.filters.budget.lock().find_grant(key_id)?.key_filter_grade;
+        let is_current = self.filters.find_key_filter(key_id).is_some_and(|filter| {
+            filter.grade == grade && filter.covered_len >= view.partitions.get_covered_len()
+        });
+        (grade > 0 && !is_current).then_some(grade)
     }
 }
 

@@ -7,7 +7,7 @@ use parking_lot::{Mutex, RwLock};
 
 use super::filter::Filter;
 use super::filter_budget::{FilterBudget, FilterLens};
-use super::key_filter::KeyFilter;
+use super::key_filter::{KeyFilter, MAX_GRADE};
 use super::run::Run;
 use super::view::IndexView;
 
@@ -66,7 +66,8 @@ impl Filters {
         }
         let binding_count = view.partitions.count_bindings(key_id);
         if covered_count > 0 && binding_count > 0 {
-            lens.key_filter_len = KeyFilter::compute_len(binding_count) + FILTER_OVERHEAD_LEN;
+            lens.key_filter_len =
+                KeyFilter::compute_len(binding_count, MAX_GRADE) + FILTER_OVERHEAD_LEN;
         }
         lens
     }

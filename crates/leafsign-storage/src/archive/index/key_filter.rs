@@ -1,6 +1,7 @@
 //! A Bloom filter of one key's requests in the partitions, which spares its new requests their page read.
 //!
-//! It takes 12 bits per request, has about 0.5% false positives, and a probe reads one cache line.
+//! A probe reads one cache line. Its *grade* sets its size: the first bits per request save the most reads,
+//! so keys whose filters do not all fit get coarse ones.
 
 use super::builder::Builder;
 use super::memory::ZeroedBytes;
@@ -11,20 +12,25 @@ use super::partition_set::PartitionSet;
 use super::terms::mix_bits;
 use crate::Result;
 
-const BITS_PER_REQUEST: u64 = 12;
-/// A request sets one bit in each of a block's 32-bit words.
+const BITS_PER_GRADE: u64 = 4;
+pub const MAX_GRADE: usize = 3;
+/// By grade; grade 0 is no filter.
+pub const FALSE_POSITIVE_RATES: [f64; MAX_GRADE + 1] = [1.0, 0.15, 0.03, 0.005];
+/// By grade, a request sets one bit in this many of a block's 32-bit words.
+const SET_BIT_COUNTS: [usize; MAX_GRADE + 1] = [0, 3, 5, 8];
 const BLOCK_LEN: usize = 32;
 
 pub struct KeyFilter {
     /// It has every request of the key that starts below this offset.
     pub covered_len: u64,
+    pub grade: usize,
     blocks: ZeroedBytes,
 }
 
 impl KeyFilter {
     /// Returns the bytes of a filter of `request_count` requests.
-    pub fn compute_len(request_count: u64) -> u64 {
-        (request_count * BITS_PER_REQUEST / 8 + 1).next_multiple_of(BLOCK_LEN as u64)
+    pub fn compute_len(request_count: u64, grade: usize) -> u64 {
+        (request_count * BITS_PER_GRADE * grade as u64 / 8 + 1).next_multiple_of(BLOCK_LEN as u64)
     }
 
     pub fn get_len(&self) -> u64 {
@@ -42,19 +48,22 @@ impl KeyFilter {
     pub fn contains(&self, term: u64) -> bool {
         let fingerprint = compute_fingerprint(term);
         let block = &self.blocks.as_chunks::<BLOCK_LEN>().0[self.locate_block(fingerprint)];
-        let words = block.as_chunks().0.iter().zip(compute_masks(fingerprint));
+        let words = block.as_chunks().0.iter().zip(compute_masks(fingerprint, self.grade));
         words.fold(0, |missing, (word, mask)| missing | mask & !u32::from_ne_bytes(*word)) == 0
     }
 
-    fn new(covered_len: u64, request_count: u64) -> Self {
-        Self { covered_len, blocks: ZeroedBytes::new(Self::compute_len(request_count) as usize) }
+    fn new(covered_len: u64, request_count: u64, grade: usize) -> Self {
+        let blocks = ZeroedBytes::new(Self::compute_len(request_count, grade) as usize);
+        Self { covered_len, grade, blocks }
     }
 
     #[inline]
     fn insert_fingerprint(&mut self, fingerprint: u64) {
         let index = self.locate_block(fingerprint);
         let block = &mut self.blocks.as_chunks_mut::<BLOCK_LEN>().0[index];
-        for (word, mask) in block.as_chunks_mut().0.iter_mut().zip(compute_masks(fingerprint)) {
+        for (word, mask) in
+            block.as_chunks_mut().0.iter_mut().zip(compute_masks(fingerprint, self.grade))
+        {
             *word = (u32::from_ne_bytes(*word) | mask).to_ne_bytes();
         }
     }
@@ -68,8 +77,13 @@ impl KeyFilter {
 
 impl Builder<'_> {
     /// Reads the pages of `key_id` in every partition of `set`.
-    pub fn build_key_filter(&self, set: &PartitionSet, key_id: u64) -> Result<KeyFilter> {
-        let mut filter = KeyFilter::new(set.get_covered_len(), set.count_bindings(key_id));
+    pub fn build_key_filter(
+        &self,
+        set: &PartitionSet,
+        key_id: u64,
+        grade: usize,
+    ) -> Result<KeyFilter> {
+        let mut filter = KeyFilter::new(set.get_covered_len(), set.count_bindings(key_id), grade);
         let key_group = compute_key_group(key_id);
         for partition in set.list_partitions() {
             self.check_cancellation()?;
@@ -83,9 +97,11 @@ impl Builder<'_> {
 }
 
 #[inline]
-fn compute_masks(fingerprint: u64) -> [u32; BLOCK_LEN / 4] {
+fn compute_masks(fingerprint: u64, grade: usize) -> [u32; BLOCK_LEN / 4] {
     let hash = mix_bits(mix_bits(fingerprint, 1), 2);
-    std::array::from_fn(|index| 1 << ((hash >> (8 * index)) % 32))
+    // No bit's position depends on the top 3 bits.
+    let is_used = |index: usize| (index + (hash >> 61) as usize) % 8 < SET_BIT_COUNTS[grade];
+    std::array::from_fn(|index| u32::from(is_used(index)) << ((hash >> (8 * index)) % 32))
 }
 
 #[cfg(test)]
@@ -98,10 +114,16 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(1);
         let mut generate_term = || rng.u64(..1 << (HASH_BITS + REMAINDER_BITS));
         let terms = Vec::from_iter((0..100_000).map(|_| generate_term()));
-        let mut filter = KeyFilter::new(0, terms.len() as u64);
-        terms.iter().for_each(|term| filter.insert_fingerprint(compute_fingerprint(*term)));
-        assert!(terms.iter().all(|term| filter.contains(*term)));
-        let match_count = (0..200_000).filter(|_| filter.contains(generate_term())).count();
-        assert!((800..1300).contains(&match_count), "{match_count} false positives");
+        let expected_counts = [(1, 28_000..33_000), (2, 4500..6500), (3, 800..1300)];
+        for (grade, expected_count) in expected_counts {
+            let mut filter = KeyFilter::new(0, terms.len() as u64, grade);
+            terms.iter().for_each(|term| filter.insert_fingerprint(compute_fingerprint(*term)));
+            assert!(terms.iter().all(|term| filter.contains(*term)));
+            let match_count = (0..200_000).filter(|_| filter.contains(generate_term())).count();
+            assert!(
+                expected_count.contains(&match_count),
+                "{match_count} matches at grade {grade}"
+            );
+        }
     }
 }

@@ -187,6 +187,21 @@ fn hot_key_reads_nothing_and_the_filters_stay_within_the_budget() {
     }
 }
 
+#[test]
+fn two_keys_share_the_memory_of_one_filter_and_read_few_pages() {
+    const MAX_LEN: u64 = 3000;
+    let (disk, len) = create_partitioned_disk(0..COUNT);
+    let (len, disk) = (find_full_runs_end(&disk, len), CountingDisk::new(&disk));
+    let mut archive = disk.open_archive(&create_small_options(MAX_LEN), len);
+    prepare_numbers(&mut archive, 10_000..12_000, false);
+    archive.review_filters([]).unwrap();
+    let read_count =
+        disk.count_reads(|| assert!(prepare_numbers(&mut archive, 20_000..20_400, false)));
+    assert!(read_count < 80, "{read_count} reads for 400 requests");
+    assert!(archive.create_reader().get_filter_len() <= MAX_LEN);
+    check_old_bindings(&archive, COUNT - 100);
+}
+
 fn check_old_bindings(archive: &Archive, count: u64) {
     for number in 0..count {
         assert_eq!(find_number(archive, number).unwrap(), Some(create_binding(number, number)));
