@@ -14,8 +14,8 @@ use super::connection::{Connection, RESEND_TIMEOUT};
 use super::setup::create_login;
 use super::{Shared, Statistics};
 
-/// The window of a real signer's admin queue.
-const MAX_PENDING_COUNT: usize = 64;
+/// A real signer's window of logins.
+const MAX_PENDING_COUNT: usize = 1024;
 
 pub struct Logins {
     shared: Arc<Shared>,
