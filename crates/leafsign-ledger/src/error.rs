@@ -46,6 +46,10 @@ impl ReplicaError {
         self.is_damaged_record() || self.is_not_fetched()
     }
 
+    pub fn is_invalid_storage_argument(&self) -> bool {
+        matches!(self, Self::Storage(error) if matches!(**error, StorageError::InvalidArgument(_)))
+    }
+
     pub fn is_not_fetched(&self) -> bool {
         matches!(self, Self::Storage(error) if matches!(**error, StorageError::NotFetched { .. }))
     }

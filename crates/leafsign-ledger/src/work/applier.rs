@@ -17,6 +17,8 @@ use super::jobs::{
     Caller, CheckpointFile, Job, JobContext, JobOutput, JobQueueKind, StatusRecipient,
 };
 use super::key_rates::KeySampler;
+use super::leaf_hashes::LeafTask;
+use super::leaf_output::LeafOutput;
 use super::snapshot::{AppliedSummary, Snapshot};
 use crate::consensus::Entry;
 use crate::disk::{CopyProgress, read_checkpoint, return_copied_segments};
@@ -74,7 +76,7 @@ pub enum ApplyTask {
 pub enum Read {
     Tree { to: ConnectionId, tree_id: TreeId, access: TreeAccess },
     Leaves { to: ConnectionId, tree_id: TreeId, subtrees: Range<u32>, can_compute: bool },
-    LeafHashes(Box<super::LeafTask>),
+    LeafHashes(Box<LeafTask>),
     CheckLeaf { to: ConnectionId, tree_id: TreeId, leaf_index: TreeLeafIndex },
     CheckTree(TreeId),
     Certify(Vec<TreeId>),
@@ -345,9 +347,11 @@ impl Applier {
             }
             ApplyTask::Discard => self.replace_state(None)?,
             ApplyTask::Read(read) => {
-                let queue_kind = read.get_queue_kind();
+                let (queue_kind, empty_output) =
+                    (read.get_queue_kind(), read.create_empty_output());
                 match self.start_read(read) {
                     Ok(Some(job)) => {
+                        let job = job.report_replacement_as(self.install_count, empty_output);
                         outputs.push(ApplyOutput::Job(job));
                         return Ok(None);
                     }
@@ -532,6 +536,16 @@ impl From<Completion> for ApplyOutput {
 }
 
 impl Read {
+    /// Returns the output of a job whose state has been replaced. The next review waits for one.
+    fn create_empty_output(&self) -> JobOutput {
+        match self {
+            Self::LeafHashes(task) if matches!(**task, LeafTask::Review { .. }) => {
+                JobOutput::Leaves(LeafOutput::Reviewed { missing: Vec::new(), next_cursor: None })
+            }
+            _ => JobOutput::None,
+        }
+    }
+
     pub fn get_queue_kind(&self) -> JobQueueKind {
         match self {
             Self::Tree { .. } | Self::Leaves { .. } | Self::CheckTree(_) => JobQueueKind::Tree,

@@ -276,6 +276,20 @@ impl Job {
         })
     }
 
+    /// Returns a job that ends with `output` if this one reads beyond the archive's end, and the state
+    /// with `install_count` has been replaced. A discard empties the archive while jobs wait or run.
+    pub(super) fn report_replacement_as(self, install_count: u64, output: JobOutput) -> Self {
+        Self::new(self.queue_kind, move |context| match (self.run)(context) {
+            Err(error)
+                if error.is_invalid_storage_argument()
+                    && context.checkpoint_file.lock().install_count != install_count =>
+            {
+                Ok(output)
+            }
+            result => result,
+        })
+    }
+
     /// Returns a job without an output if this one met another job's computation of roots.
     pub(super) fn discard_output_if_busy(self) -> Self {
         Self::new(self.queue_kind, move |context| {
@@ -306,3 +320,54 @@ impl JobContext {
 
 /// A key, and the index of one of its trees.
 pub type TreeCursor = (KeyIndex, u32);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::fixtures::create_config;
+    use crate::state::Decision;
+    use crate::state::tests::fixture::{Fixture, KEY};
+    use crate::storage::MemoryFileSystem;
+    use crate::vault::KeyOrigin;
+    use crate::work::{Applier, ApplyOutput, ApplyTask, Read};
+
+    /// Calls `interrupt` between the creation and the run of a job that reads a certificate.
+    fn run_job_after(interrupt: impl FnOnce(&mut Applier)) -> Result<JobOutput, ReplicaError> {
+        let mut fixture = Fixture::new("h5w8/h5w8", 100);
+        fixture.certify_trees(32);
+        fixture.apply_valid([Decision::RaiseVersion { cluster_version: 5 }]);
+        let (config, mark) = (create_config(), fixture.get_mark());
+        let identity =
+            &mut triomphe::Arc::make_mut(fixture.state.keys.get_mut(0).unwrap()).identity;
+        let origin = KeyOrigin { name: identity.name.to_string(), params: identity.params, mark };
+        let mut partial_key = PartialKey::new(&origin, &|bytes| bytes.fill(7));
+        while !partial_key.build_leaves(false) {}
+        let key = config.key_encryption_key.finish_key(&partial_key);
+        (identity.id, identity.public_key, identity.wrapped_seed) =
+            (key.id, key.public_key, key.wrapped_seed);
+        fixture.state.header.key_fingerprint = None;
+        let (file_system, parts) =
+            (Arc::new(MemoryFileSystem::new()), (fixture.state, fixture.archive, 0));
+        let mut applier = Applier::new(&config, file_system, parts, |_| {}).unwrap();
+        let mut outputs = Vec::new();
+        applier.run_task(ApplyTask::Read(Read::HashCertificates((KEY, 0))), &mut outputs).unwrap();
+        let Some(ApplyOutput::Job(job)) = outputs.pop() else { panic!("the read starts no job") };
+        interrupt(&mut applier);
+        job.run(&applier.get_context())
+    }
+
+    #[test]
+    fn job_of_a_discarded_history_ends_without_an_error() {
+        let result = run_job_after(|it| it.run_task(ApplyTask::Discard, &mut Vec::new()).unwrap());
+        assert!(matches!(result, Ok(JobOutput::None)), "{result:?}");
+    }
+
+    #[test]
+    fn job_of_the_current_state_fails_beyond_the_end_of_the_archive() {
+        let result = run_job_after(|applier| applier.truncate_archive(0).unwrap());
+        assert!(
+            result.as_ref().is_err_and(ReplicaError::is_invalid_storage_argument),
+            "{result:?}"
+        );
+    }
+}
