@@ -5,7 +5,7 @@
 //! | module | job | I/O |
 //! |---|---|---|
 //! | [`storage`] | file formats | [`storage::FileSystem`] |
-//! | [`reservations`] | the heads and the record in the stores | none |
+//! | [`reservations`] | the heads and the store records in the reservation stores | none |
 //! | [`consensus`] | Raft | none |
 //! | [`state`] | checks and records decisions: keys, leases, sessions, teams, bindings | the archive |
 //! | `migration` | converts, fences and voids what earlier releases wrote | the archive |

@@ -77,38 +77,38 @@ impl<'a> HssVerifier<'a> {
 impl Backend {
     /// [`verify_batch`] on this back end.
     pub fn verify_batch(self, jobs: &[VerifyJob]) -> Vec<Result<(), VerifyError>> {
-        let mut claims = Vec::with_capacity(jobs.len());
+        let mut statements = Vec::with_capacity(jobs.len());
         let mut add_job = |job: &_| {
-            claims.push(Claim::from_lms_job(job)?);
-            Ok(claims.len() - 1)
+            statements.push(Statement::from_lms_job(job)?);
+            Ok(statements.len() - 1)
         };
-        let claim_indices: Vec<Result<usize, VerifyError>> =
+        let statement_indices: Vec<Result<usize, VerifyError>> =
             jobs.iter().map(&mut add_job).collect();
-        let results = self.check_claims(&claims);
-        claim_indices.into_iter().map(|index| results[index?]).collect()
+        let results = self.check_statements(&statements);
+        statement_indices.into_iter().map(|index| results[index?]).collect()
     }
 
     /// [`verify_hss_batch`] on this back end.
     pub fn verify_hss_batch(self, jobs: &[VerifyJob]) -> Vec<Result<(), VerifyError>> {
-        let mut claims = HssClaims::default();
-        let ranges: Vec<_> = jobs.iter().map(|job| claims.add_job(job)).collect();
-        let results = self.check_claims(&claims.distinct);
+        let mut statements = HssStatements::default();
+        let ranges: Vec<_> = jobs.iter().map(|job| statements.add_job(job)).collect();
+        let results = self.check_statements(&statements.distinct);
         let check_levels = |range: Range<usize>| {
-            claims.indices[range].iter().try_for_each(|&index| results[index])
+            statements.indices[range].iter().try_for_each(|&index| results[index])
         };
         ranges.into_iter().map(|range| range.and_then(check_levels)).collect()
     }
 
-    fn check_claims(self, claims: &[Claim]) -> Vec<Result<(), VerifyError>> {
-        let mut results = vec![Err(VerifyError::RootMismatch); claims.len()];
-        let get_params = |claim: &Claim| claim.signature.params();
-        for_each_group(claims, get_params, |family, indices| {
-            let group: Vec<&Claim> = indices.iter().map(|&index| &claims[index]).collect();
+    fn check_statements(self, statements: &[Statement]) -> Vec<Result<(), VerifyError>> {
+        let mut results = vec![Err(VerifyError::RootMismatch); statements.len()];
+        let get_params = |statement: &Statement| statement.signature.params();
+        for_each_group(statements, get_params, |family, indices| {
+            let group: Vec<&Statement> = indices.iter().map(|&index| &statements[index]).collect();
             let mut batch = HashBatch::new(self, family);
             let ots_keys = self.recover_ots_keys(family, &group, &mut batch);
             let roots = compute_roots(&group, ots_keys, &mut batch);
             for (&index, root) in indices.iter().zip(roots) {
-                if root == pad_node(claims[index].public_key.root()) {
+                if root == pad_node(statements[index].public_key.root()) {
                     results[index] = Ok(());
                 }
             }
@@ -116,17 +116,18 @@ impl Backend {
         results
     }
 
-    /// Completes the chains of each claim, and returns the candidate one-time public keys (`Kc`).
+    /// Completes the chains of each statement, and returns the candidate one-time public keys (`Kc`).
     fn recover_ots_keys(
         self,
         family: HashFamily,
-        claims: &[&Claim],
+        statements: &[&Statement],
         batch: &mut HashBatch,
     ) -> Vec<Node> {
         let node_len = family.output_len();
-        let chain_count = claims.iter().map(|claim| claim.signature.params().chain_count()).sum();
+        let chain_count =
+            statements.iter().map(|statement| statement.signature.params().chain_count()).sum();
         let mut chains = ChainBatch::new(self, family, chain_count, Secrecy::Public);
-        for Claim { public_key, signature, digest } in claims {
+        for Statement { public_key, signature, digest } in statements {
             let max_digit = signature.params().max_digit();
             let digits = split_digits(signature.params(), digest);
             let starts = digits
@@ -136,7 +137,7 @@ impl Backend {
             chains.push_leaf(&public_key.identifier(), signature.leaf_index(), starts);
         }
         let mut chain_ends = chains.finish();
-        for Claim { public_key, signature, .. } in claims {
+        for Statement { public_key, signature, .. } in statements {
             let prefix = encode_prefix(&public_key.identifier(), signature.leaf_index(), D_PBLC);
             batch.push(&prefix, chain_ends.by_ref().take(signature.params().chain_count()));
         }
@@ -144,29 +145,36 @@ impl Backend {
     }
 }
 
-/// Hashes each one-time public key in `nodes` up its claim's authentication path.
-fn compute_roots(claims: &[&Claim], mut nodes: Vec<Node>, batch: &mut HashBatch) -> Vec<Node> {
-    let get_height = |claim: &Claim| claim.signature.params().height();
-    let max_height = claims.iter().map(|claim| get_height(claim)).max().unwrap_or(0);
+/// Hashes each one-time public key in `nodes` up its statement's authentication path.
+fn compute_roots(
+    statements: &[&Statement],
+    mut nodes: Vec<Node>,
+    batch: &mut HashBatch,
+) -> Vec<Node> {
+    let get_height = |statement: &Statement| statement.signature.params().height();
+    let max_height = statements.iter().map(|statement| get_height(statement)).max().unwrap_or(0);
     for level in 0..=max_height {
-        let has_level = |claim: &Claim| level <= get_height(claim);
-        for (claim, node) in claims.iter().zip(&nodes).filter(|(claim, _)| has_level(claim)) {
-            claim.push_path_input(level, node, batch);
+        let has_level = |statement: &Statement| level <= get_height(statement);
+        for (statement, node) in
+            statements.iter().zip(&nodes).filter(|(statement, _)| has_level(statement))
+        {
+            statement.push_path_input(level, node, batch);
         }
-        let active_nodes = claims.iter().zip(&mut nodes).filter(|(claim, _)| has_level(claim));
+        let active_nodes =
+            statements.iter().zip(&mut nodes).filter(|(statement, _)| has_level(statement));
         active_nodes.zip(batch.finish()).for_each(|((_, node), parent)| *node = parent);
     }
     nodes
 }
 
-/// The unverified statement that `signature` signs `digest` under `public_key`.
-struct Claim<'a> {
+/// An unverified statement that `signature` signs `digest` under `public_key`.
+struct Statement<'a> {
     public_key: LmsPublicKey<'a>,
     signature: LmsSignature<'a>,
     digest: Node,
 }
 
-impl<'a> Claim<'a> {
+impl<'a> Statement<'a> {
     fn new(level: SignatureLevel<'a>, message: Message) -> Result<Self, VerifyError> {
         let SignatureLevel { public_key, signature } = level;
         let context = DigestContext::for_verifying(&public_key, &signature);
@@ -198,18 +206,18 @@ impl<'a> Claim<'a> {
     }
 }
 
-/// The claims of a batch of HSS signatures.
+/// The statements of a batch of HSS signatures.
 #[derive(Default)]
-struct HssClaims<'a> {
-    distinct: Vec<Claim<'a>>,
-    /// For each level of each job in turn, the index of its claim in `distinct`.
+struct HssStatements<'a> {
+    distinct: Vec<Statement<'a>>,
+    /// For each level of each job in turn, the index of its statement in `distinct`.
     indices: Vec<usize>,
     /// The index in `distinct` of each upper level, by (signed key, signing key, signature).
     upper_levels: BTreeMap<[&'a [u8]; 3], usize>,
 }
 
-impl<'a> HssClaims<'a> {
-    /// Adds the claims of `job`, and returns their range in `self.indices`.
+impl<'a> HssStatements<'a> {
+    /// Adds the statements of `job`, and returns their range in `self.indices`.
     fn add_job(&mut self, job: &VerifyJob<'a>) -> Result<Range<usize>, VerifyError> {
         let signature = HssSignature::parse(&HssPublicKey::parse(job.public_key)?, job.signature)?;
         let start = self.indices.len();
@@ -219,18 +227,18 @@ impl<'a> HssClaims<'a> {
             match self.upper_levels.get(&bytes) {
                 Some(&index) => self.indices.push(index),
                 None => {
-                    let index = self.add_claim(Claim::new(*level, lower_key.into())?);
+                    let index = self.add_statement(Statement::new(*level, lower_key.into())?);
                     self.upper_levels.insert(bytes, index);
                 }
             }
         }
-        self.add_claim(Claim::new(signature.bottom(), job.message)?);
+        self.add_statement(Statement::new(signature.bottom(), job.message)?);
         Ok(start..self.indices.len())
     }
 
-    fn add_claim(&mut self, claim: Claim<'a>) -> usize {
+    fn add_statement(&mut self, statement: Statement<'a>) -> usize {
         let index = self.distinct.len();
-        self.distinct.push(claim);
+        self.distinct.push(statement);
         self.indices.push(index);
         index
     }

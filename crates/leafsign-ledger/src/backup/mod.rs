@@ -419,7 +419,12 @@ impl Backup {
     fn read_verified_bytes(&self, name: &str) -> Result<Vec<u8>, StorageError> {
         match self.store.read_object(name, None)? {
             Some(bytes) if matches_name(name, &bytes) => Ok(bytes),
-            Some(_) => Err(StorageError::from_corruption(name, "its hash differs from its name")),
+            Some(bytes) => {
+                let actual = hex::encode(compute_hash(&bytes));
+                let cause =
+                    format!("its hash differs from its name: its SHA-256 starts with {actual}");
+                Err(StorageError::from_corruption(name, cause))
+            }
             None => Err(StorageError::from_corruption(name, "it is missing")),
         }
     }

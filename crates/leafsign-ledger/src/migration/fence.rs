@@ -193,7 +193,7 @@ impl<'a> Pass<'a> {
             return Ok(());
         };
         if let LocationState::Released { .. } = location.state {
-            // A snapshot may have read the release, so only the reservation's replacement stops it.
+            // A snapshot may have read the release, so only the intent's replacement stops it.
             location.advance_location(self.now, self.objects, Duration::MAX);
         } else {
             let head = Head { vote, counter: head.counter + 1, ..head };

@@ -181,13 +181,11 @@ impl AttemptStep<'_> {
         let FenceContext { placement, origin, ballot, .. } = self.context;
         let head = match self.read_object(address)? {
             Content::Head(head) => Some(head),
-            // A snapshot may have read the release, so only the reservation's replacement stops it.
-            Content::Redirect(reservation)
-                if reservation.origin == origin && reservation.head.is_none() =>
-            {
-                let url = resolve_url(&reservation.url, &placement.layout.record_urls).into();
+            // A snapshot may have read the release, so only the intent's replacement stops it.
+            Content::Redirect(intent) if intent.origin == origin && intent.head.is_none() => {
+                let url = resolve_url(&intent.url, &placement.layout.record_urls).into();
                 match self.read_object(&ObjectAddress { name: address.name, url })? {
-                    Content::Redirect(release) => release.find_released_head(&reservation),
+                    Content::Redirect(release) => release.find_released_head(&intent),
                     _ => None,
                 }
             }

@@ -525,7 +525,10 @@ impl Segments {
         let expected_header = self.encode_header(number);
         match decode_document(&name, FORMAT_VERSION, &header) {
             Ok(_) if header == expected_header => {}
-            Ok(_) => return Err(StorageError::from_corruption(&name, "it is another segment")),
+            Ok(_) => {
+                let cause = format!("its header does not match segment {number}");
+                return Err(StorageError::from_corruption(&name, cause));
+            }
             // The header follows from the name, and the records have their own checksums.
             Err(error) if error.is_corruption() => {
                 tracing::warn!(%error, "rewriting the header of an archive segment");

@@ -72,7 +72,7 @@ pub fn render_metrics(metrics: &Metrics, host: &SystemHost, credentials: &Creden
     add_gauge("udp_blocked_links", "Links to replicas without UDP replies", fallback_count as u64);
     add_gauge("connections", "Authenticated incoming links", host.get_connection_count() as u64);
     add_gauge("connected_signers", "Signers that it hears", count_signers(|s| s.is_connected));
-    add_gauge("archive_bytes", "Size of the permanent records", status.archive_len);
+    add_gauge("archive_bytes", "Size of the archive records", status.archive_len);
     add_gauge(
         "cluster_version",
         "Version of the log's format and checks",
@@ -102,12 +102,16 @@ pub fn render_metrics(metrics: &Metrics, host: &SystemHost, credentials: &Creden
         add_gauge("archive_filter_bytes", "Memory of the request filters", filter_bytes);
     }
     let is_damaged = status.damaged_archive_offset.is_some();
-    add_gauge("archive_damaged", "1 while a record waits for a peer's copy", is_damaged.into());
+    add_gauge(
+        "archive_damaged",
+        "1 while an archive record waits for a peer's copy",
+        is_damaged.into(),
+    );
     let is_unverified =
         status.archive_verification.0.as_ref().is_some_and(|it| !it.is_copy_verified);
     add_gauge(
         "archive_unverified",
-        "1 while the records from before release 0.4.0 are unverified",
+        "1 while the archive records from before release 0.4.0 are unverified",
         is_unverified.into(),
     );
     if let Some(space) = status.disk_space {
@@ -201,7 +205,7 @@ fn register_stores(registry: &mut Registry, stores: &[StoreStatus]) {
     registry.register("store_read_seconds", "Smoothed time of a read", read_times);
     registry.register(
         "store_written_timestamp_seconds",
-        "When its record was written",
+        "Unix time at which the store record was written",
         written_times,
     );
 }

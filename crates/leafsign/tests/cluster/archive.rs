@@ -6,7 +6,6 @@ mod leaf_hashes;
 mod lost_records;
 mod partial_copies;
 
-use leafsign_ledger::storage::ArchiveRecord as Record;
 use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::os::unix::fs::FileExt;

@@ -125,7 +125,12 @@ impl RunFile {
         for part in output.chunks_mut(MAX_PAYLOAD_LEN) {
             match frames.read_frame()? {
                 Some(payload) if payload.len() == part.len() => part.copy_from_slice(payload),
-                _ => return Err(self.report_damage("a frame has an unexpected length")),
+                payload => {
+                    let (actual, expected) = (payload.map_or(0, |it| it.len()), part.len());
+                    return Err(self.report_damage(format!(
+                        "a frame has {actual} bytes, expected {expected}"
+                    )));
+                }
             }
         }
         Ok(())

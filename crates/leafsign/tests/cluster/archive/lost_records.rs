@@ -31,7 +31,7 @@ pub fn restart_with_damage(recorded: &RecordedCluster, damage: impl Fn(&Node)) {
 fn erase_blobs(segment_path: &Path, blob_kinds: &[BlobKind]) {
     let mut bytes = std::fs::read(segment_path).unwrap();
     let records = parse_records_at(&bytes[SEGMENT_HEADER_LEN..], 0).flatten();
-    let is_selected = |record: &Record| matches!(record, Record::Blob { kind, .. } if blob_kinds.iter().any(|it| *it as u8 == *kind));
+    let is_selected = |record: &ArchiveRecord| matches!(record, ArchiveRecord::Blob { kind, .. } if blob_kinds.iter().any(|it| *it as u8 == *kind));
     let ranges = Vec::from_iter(records.filter(|(_, it)| is_selected(it)).map(|(range, _)| range));
     assert!(!ranges.is_empty());
     ranges.into_iter().for_each(|range| bytes[SEGMENT_HEADER_LEN..][range].fill(0));
