@@ -40,3 +40,55 @@ The counts are of the `impl` blocks outside tests. The components cost about 550
 - **`TreeLeafIndex` and `KeyLeafIndex` are aliases,** not newtypes. Their widths already keep them apart, and newtypes would break the client's public fields.
   The LMS library, the archive and the types of the OpenAPI document keep plain integers.
 - **Duplicates.** Three runs of six or more identical lines are new since 0.2.0: two parameter lists, and the call of `spawn_blocking` in the two kinds of directory object.
+
+## Release 0.5.0: rules into components, assertions, and one meaning per word
+
+A model-made review of 0.4.0 found that the routing files held safety rules, that Raft asserted little, and that five words had several meanings.
+The features of 0.5.0 had made the first worse. The counts are of `replica/` and `consensus/` without tests, except the last row.
+
+| | 0.4.0 | before (665e609b) | after (3ec18419) |
+|---|---|---|---|
+| `Replica`: fields | 40 | 45 | 40 |
+| `Replica`: methods, and their files | 187 in 17 | 232 in 24 | 228 in 26 |
+| `Replica`: lines in its `impl` blocks | 3,691 | 4,374 | 3,937 |
+| Its longest method, in lines | 177 | 168 | 125 |
+| Assertions, and functions | 15 in 960 | 26 in 1,222 | 38 in 1,301 |
+| Unit tests in those directories | 163 | 205 | 263 |
+
+Three more assertions are in `reservations/head.rs`, where they replace four that checked only some writes, and two are in `state/leaves.rs`.
+
+**The count of methods hardly fell.** Each rule that left needs a method that collects its inputs, and splitting long methods added others.
+The gain is that the rules can be tested without a cluster. [Architecture](../docs/internals/architecture.md) lists the components.
+
+**Words.** *Record* is `StoreRecord` or `ArchiveRecord`. The other meanings got their own words:
+
+| word | keeps | the other meanings |
+|---|---|---|
+| placeholder | The archive record for lost ones | stub record (a store record of no set) |
+| reservation | The raise of a ceiling | intent (head transfer), allocation (a signer's memory) |
+| generation | The recovery without stores | restore point (backup), series (certificates), `install_count`, `truncation_count`, window (filters) |
+| claim | A cold start's write | assignment (tree jobs), `TreeAccess`, reported marks; OIDC keeps its own term |
+
+The rename nearly changed a stored format: a node's `revocations.toml` names the field `generation`. It compiled, and only `deny_unknown_fields` on the type
+hinted at it. A test now fixes those names. "Restore point" was also taken, by the audit log's unreleased type, which is now `RestoreBoundary`.
+
+**Assertions.** Each new one reads only local memory. Those that a mutant would trigger exempt it, so that the tests' own checks still have to catch the mutant.
+A unit test corrupts the state for each kind. Some orders from the textbook do not hold here, and are not asserted:
+
+- A replica may vote twice in a term, since ballots are ordered by term and candidate. Asserted instead: no process leads a ballot that its adopted head already held.
+- The vote in memory falls when the head is released, and the commit count when a history is discarded.
+- A cold start sets each ceiling to its bound, which only has to reach the frontier.
+- That no write lowers a ceiling in a store is left to the simulator's checker. The leader asserts only that it logs no ceiling above the one it wrote.
+
+**Checks.** The simulator prints the same JSON before and after, for the seeds 700000000 to 700000024 in four modes: plain, `--all-layouts`, `--member-changes` and `--partial-copies`.
+Its 478 tests pass. In 500 seeds of each mode, from 700000000, no assertion fired. Two seeds failed, and both fail before these changes too:
+
+- Plain seed 700000419: a job of a discarded history read beyond the emptied archive, and the replica exited. Such a job now ends without an output.
+  The first guess, the scrub, was wrong: it tolerates such offsets, and the job was one that stores a peer's leaf hashes.
+- Seed 700000321 with `--partial-copies`: the only full copy is reverted while both other replicas still copy from it. Those serve, but the reverted replica never catches up.
+
+**Duplicates.** A search for six or more equal lines found 49 pairs in the ledger, nine of them literal. Only one of those was logic, the construction of the leader's context, which is merged.
+The others are parameter lists and fields. Reading found three more, also merged: the order checks of a head, the two requests for a restore, and the refusal of an operator's request.
+
+**Left.** `handle_job_output` (125 lines) and `answer_heartbeat` (102) only route, but are long. The conditions of readiness are still methods of `Replica` (`readiness.rs`).
+A few short guards stay in the routing files: the clock check of a peer's frame, the conditions for discarding a history, and the check that the stores know a new key.
