@@ -1,6 +1,6 @@
 """Times the cold paths on `leafsign dev`, and counts the leaves that crashes and restores skip.
 
-Usage: taskset -c 0-7 python3 scripts/cold_paths.py BINARY [BASE_PORT]
+Usage: [ROUND_COUNT=7] taskset -c 0-7 python3 scripts/cold_paths.py BINARY [BASE_PORT]
 """
 
 import http.client
@@ -20,7 +20,7 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
-ROUND_COUNT = 7
+ROUND_COUNT = int(os.environ.get("ROUND_COUNT", "7"))
 # Long enough for the signers to build a new key's next tree, so that the cores are idle again.
 IDLE_SECONDS = 3
 START_TIMEOUT_SECONDS = 30
