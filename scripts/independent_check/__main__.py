@@ -2,7 +2,7 @@
 
     python scripts/independent_check target/release/leafsign SEED
 
-Needs Linux, Python 3.11, pyhsslms and curl. Takes about seven minutes on 32 cores, and exits with 1 on any finding.
+Needs Linux, Python 3.11, pyhsslms, cryptography and curl. Takes about seven minutes on 32 cores, and exits with 1 on any finding.
 SEED fixes the traffic and the faults, not the operating system's scheduling.
 """
 
@@ -20,6 +20,9 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
+from approvals import run_approvals
+from audit_stream import run_audit_stream
+from campaigns import run_campaigns
 from changes import run_changes
 from checker import check_history
 from cluster import Cluster
@@ -29,18 +32,22 @@ from first_release import run_return_to_first_release
 from history import Finding, History
 from interface import run_interface
 from key_losses import run_key_losses
+from key_rotation import run_key_rotation
 from kubernetes_chart import run_kubernetes
 from leader_changes import LeaderChanges
 from leaf_hashes import run_leaf_hashes
 from link_faults import LinkFaults
 from liveness import LivenessFaults
+from logins import LEDGER_SETTINGS, run_logins
 from members import run_member_changes
 from mutants import check_generation_mutants, check_mutants, check_overload_mutants, check_restore_mutants
 from overload import check_phases, describe_phases, run_overload
 from partial_copies import run_partial_copies
 from postgres import PostgresServer
+from request_races import run_request_races
 from restores import run_restores
 from short import run_short_scenario
+from six_replicas import DoubleFaults
 from snapshots import PARTIAL_REVERTS, run_snapshots
 from stalled_moves import run_stalled_moves, run_take_over_during_moves
 from store_faults import StoreFaults
@@ -52,7 +59,8 @@ FULL_SET = (
     "dev-a", "dev-b", "three-a", "three-b", "five-a", "five-b", "stores", "links", "restores", "stores-lost",
     "leaders", "liveness-3", "liveness-5", "moves-a", "moves-b", "key-losses", "wrong-answers", "take-over",
     "overload-3", "overload-5", "interface", "control", "moves-stalled", "moves-take-over", "changes",
-    "members", "members-faults", "partial", "leaves-damage", "leaves-restores",
+    "members", "members-faults", "partial", "leaves-damage", "leaves-restores", "six-a", "six-b", "six-double",
+    "races", "logins", "approvals", "campaigns", "audit-stream", "key-rotation",
 )  # fmt: skip
 SNAPSHOT_SET = ("criu", "qemu", *PARTIAL_REVERTS)
 UPGRADE_SET = (
@@ -62,6 +70,8 @@ PREVIOUS_RELEASE_SET = (*UPGRADE_SET, "upgrade-members-short")
 SCENARIOS = (*FULL_SET, *SNAPSHOT_SET, *PREVIOUS_RELEASE_SET, "first-release", "kubernetes", "short")
 MUTANT_CHECKS = {
     "dev-a": check_mutants,
+    "races": check_mutants,
+    "six-double": check_mutants,
     "restores": check_restore_mutants,
     "stores-lost": check_generation_mutants,
     "overload-3": check_overload_mutants,
@@ -173,7 +183,11 @@ def run_scenario(name: str, cluster: Cluster, seed: int, binary: Path) -> None:
         return
     if name in ("dev-a", "dev-b", "interface", "kubernetes"):
         cluster.start_dev()
+    elif name.startswith("six"):
+        cluster.region_count = 3
+        cluster.start_with_relay(6, seed, 6)
     else:
+        cluster.ledger_settings += LEDGER_SETTINGS if name == "logins" else ""
         cluster.start_with_relay(5 if name in ("five-a", "five-b", "liveness-5") else 3, seed)
     match name:
         case "interface":
@@ -204,6 +218,20 @@ def run_scenario(name: str, cluster: Cluster, seed: int, binary: Path) -> None:
             run_wrong_answers(cluster, seed)
         case "take-over":
             run_take_over(cluster, seed)
+        case "six-double":
+            run_faults(cluster, seed, DoubleFaults)
+        case "races":
+            run_request_races(cluster, seed)
+        case "logins":
+            run_logins(cluster, seed)
+        case "approvals":
+            run_approvals(cluster, seed)
+        case "campaigns":
+            run_campaigns(cluster, seed)
+        case "audit-stream":
+            run_audit_stream(cluster, seed)
+        case "key-rotation":
+            run_key_rotation(cluster, seed)
         case "control":
             run_control(cluster)
         case "short":
@@ -223,6 +251,7 @@ def summarize_history(history: History, findings: list[Finding]) -> list[str]:
         f"{len(history.attempts)} attempts, {len({a.signature for a in history.attempts if a.signature})} distinct signatures",
         f"{len(history.keys)} keys, {len(history.samples)} status reads, {history.expectation_count} direct expectations",
         ", ".join(f"{code} {count}" for code, count in outcomes.most_common()),
+        *([f"{history.control_count} controls of the scenario's own rules"] if history.control_count else []),
     ]
     for name, start, end in history.steps:
         gap = history.find_longest_gap(start, end)

@@ -359,6 +359,10 @@ class Checker:
                 return request.team != "admin" and is_restricted("suspended", "")
             case "key_frozen":
                 return is_restricted("frozen", request.key)
+            case "key_retired":
+                return is_restricted("retired", request.key)
+            case "approval_pending":
+                return is_restricted("approvals", request.key)
             case "not_found":
                 return any(r.kept_until < history.keys[request.key].creation_start < r.time for r in history.restores)
             case "request_id_conflict":

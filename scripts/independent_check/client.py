@@ -18,8 +18,8 @@ ERROR_CODES = {
     403: {"forbidden"},
     404: {"not_found"},
     405: {"invalid_request"},
-    409: {"already_exists", "key_frozen"},
-    410: {"key_exhausted"},
+    409: {"already_exists", "key_frozen", "approval_pending"},
+    410: {"key_exhausted", "key_retired"},
     413: {"message_too_large"},
     422: {"request_id_conflict"},
     429: {"rate_limited", "quota_exceeded"},
@@ -117,11 +117,14 @@ class Client:
             connection.close()
 
     def call_admin(self, method: str, path: str, body: object = None) -> tuple[Reply, bool]:
+        return self.retry_request(method, path, self.service.admin, body)
+
+    def retry_request(self, method: str, path: str, token: Token, body: object = None) -> tuple[Reply, bool]:
         """Retries until the outcome is known. Also returns whether an attempt's outcome stayed unknown."""
         deadline = time.monotonic() + RETRY_TIMEOUT_S
         is_ambiguous = False
         while time.monotonic() < deadline:
-            reply = self.send_request(self.choose_signer(), method, path, self.service.admin, body)
+            reply = self.send_request(self.choose_signer(), method, path, token, body)
             if reply.status not in UNKNOWN_OUTCOME:
                 return reply, is_ambiguous
             is_ambiguous = True
@@ -132,12 +135,15 @@ class Client:
         self._call_count += 1
         return self.signers[self._call_count % len(self.signers)]
 
+    def get_key_status(self, name: str) -> Any:
+        return self.call_admin("GET", f"/v1/keys/{name}")[0].parse_json()
+
     def create_key(self, name: str, **fields: object) -> None:
         start = time.monotonic()
         reply, is_ambiguous = self.call_admin("POST", "/v1/keys", {"name": name, **fields})
         if not (is_ambiguous and reply.status == 409):
             self.history.expect_equal(f"creation of key {name}", reply.status, 201)
-        status = self.call_admin("GET", f"/v1/keys/{name}")[0].parse_json()
+        status = self.get_key_status(name)
         expected = {"name": name, "params": "h15w8/h15w8", "hash": "sha256", **fields}
         self.history.expect_equal(f"status of key {name}", {k: status[k] for k in expected}, expected)
         public_key = self.call_admin("GET", f"/v1/keys/{name}/public-key")[0].body

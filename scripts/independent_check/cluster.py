@@ -16,6 +16,7 @@ from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
+from typing import BinaryIO
 from urllib.parse import urlsplit
 
 from client import Service, Token
@@ -127,6 +128,8 @@ class Cluster:
         self.node_addresses: dict[str, str] = {}
         # Whether the spec gives the replicas the host name `localhost`.
         self.has_named_ledgers = False
+        # The regions get equal shares of the replicas and of the signers, in their order.
+        self.region_count = 1
 
     @property
     def nodes(self) -> list[Node]:
@@ -177,9 +180,9 @@ class Cluster:
                 edit_config(slot, self.root / node.name / "config.toml")
         self._start_and_bootstrap()
 
-    def start_with_relay(self, ledger_count: int, seed: int) -> None:
-        """Starts three signers and three bucket stores. All links between nodes pass a relay, and so use UDP."""
-        self.stores = self.start_stores(3)
+    def start_with_relay(self, ledger_count: int, seed: int, store_count: int = 3) -> None:
+        """Starts three signers and the bucket stores. All links between nodes pass a relay, and so use UDP."""
+        self.stores = self.start_stores(store_count)
         self.create_configs(ledger_count, 3)
         ports = {node.name: self.base_port + slot for slot, node in enumerate(self.ledgers)}
         self._relay = self.resources.enter_context(closing(Relay(ports, [node.name for node in self.signers], seed)))
@@ -224,10 +227,13 @@ class Cluster:
             f"timing = {{ {', '.join(tolerances)}, checkpoint_interval_ms = 3000 }}\n"
             f"[signer]\nthreads = 2\n{tolerances[0]}\n{tolerances[1]}\n"
         )
-        spec.write_text(
-            f'data_root = "{self.root}/data"\n{"" if self.is_first_release else settings}'
-            f'[[regions]]\nname = "local"\nledgers = [{", ".join(ledgers)}]\nsigners = [{", ".join(signers)}]\n'
-        )
+        text = f'data_root = "{self.root}/data"\n{"" if self.is_first_release else settings}'
+        for index in range(self.region_count):
+            text += f'[[regions]]\nname = "{f"region-{index}" if index else "local"}"\n'
+            for name, entries in (("ledgers", ledgers), ("signers", signers)):
+                count = len(entries) // self.region_count
+                text += f"{name} = [{', '.join(entries[index * count : (index + 1) * count])}]\n"
+        spec.write_text(text)
         self.run_command(0, "cluster", "init", spec, "--output-directory", self.root, *init_options)
         for node in self.nodes if self._relay else ():
             self.relay.redirect_node(node.name, self.root / node.name / "config.toml")
@@ -308,6 +314,20 @@ class Cluster:
             description = f"exit status of `{' '.join(words)}` ({result.stderr[-400:].strip()})"
             self.history.expect_equal(description, result.returncode, expected_status)
         return result
+
+    def start_command(self, *arguments: object, output: BinaryIO | None = None) -> subprocess.Popen[bytes]:
+        """Runs a command in the background, at most until the cluster closes."""
+        with (self.directory / "commands.log").open("ab") as log:
+            process = subprocess.Popen(
+                [*self.command_prefix, str(self.binary), *map(str, arguments)],
+                stdin=subprocess.DEVNULL,
+                stdout=output or log,
+                stderr=log,
+                env=self.create_environment(),
+                cwd=self.directory,
+            )
+        self.resources.callback(process.kill)
+        return process
 
     def create_environment(self, token: str | None = None) -> dict[str, str]:
         client = {"LEAFSIGN_CONFIG": str(self.root / "client.toml"), "LEAFSIGN_TOKEN": token or self.admin_secret}

@@ -19,13 +19,13 @@ SESSION_TIMEOUT_S = 5
 def run_faults(cluster: Cluster, seed: int, faults_class: type["Faults"], part: int = 0, part_count: int = 1) -> None:
     """Runs every `part_count`-th step of the seed's order, from index `part`."""
     workload = Workload(cluster, seed + part)
-    steps = list(faults_class(cluster, workload, random.Random(f"{seed}-{part}")).list_steps().items())
+    faults = faults_class(cluster, workload, random.Random(f"{seed}-{part}"))
+    steps = list(faults.list_steps().items())
     random.Random(seed).shuffle(steps)
     workload.start_traffic()
     workload.start_admin_changes()
     time.sleep(2)
-    for node in cluster.nodes:
-        copy_directory(node.data_dir, get_old_copy(cluster, node))
+    faults.copy_disks()
     for name, step in steps[part::part_count]:
         if cluster.step_filter not in name:
             continue
@@ -104,7 +104,7 @@ class Faults:
         self.cluster = cluster
         self.workload = workload
         self.generator = generator
-        self.minority_count = len(cluster.ledgers) // 2
+        self.minority_count = (len(cluster.ledgers) - 1) // 2
 
     def list_steps(self) -> dict[str, Callable[[], None]]:
         long_pause_s = self.cluster.max_pause_s + 1.5
@@ -136,6 +136,10 @@ class Faults:
         leader = self.cluster.find_leader()
         followers = [node for node in self.cluster.ledgers if node is not leader]
         return [leader, *self.generator.sample(followers, self.minority_count - 1)]
+
+    def copy_disks(self) -> None:
+        for node in self.cluster.nodes:
+            copy_directory(node.data_dir, get_old_copy(self.cluster, node))
 
     def restore_old_disk(self, node: Node) -> None:
         copy_directory(get_old_copy(self.cluster, node), node.data_dir)

@@ -74,7 +74,8 @@ class Restriction:
     """A condition that forbids signing.
 
     It certainly holds from `start` to `end`, and can hold from `earliest` to `latest`.
-    `kind` is `revoked`, `frozen`, `suspended`, or one of `LEDGER_STOPS`, whose `subject` is a prefix of signers' names.
+    `kind` is `revoked`, `frozen`, `retired`, `approvals`, `suspended`, or one of `LEDGER_STOPS`,
+    whose `subject` is a prefix of signers' names.
     """
 
     kind: str
@@ -152,6 +153,8 @@ class History:
     # Expectations that failed while the scenario ran.
     findings: list[Finding] = field(default_factory=list)
     expectation_count: int = 0
+    # How often a scenario showed that one of its own rules can fail.
+    control_count: int = 0
 
     def expect_equal(self, description: str, actual: object, expected: object) -> None:
         self.expectation_count += 1

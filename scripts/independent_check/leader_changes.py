@@ -8,10 +8,10 @@ from functools import partial
 from cluster import send_signal
 from faults import Faults, expect_liveness, pause_nodes
 
-REPETITION_COUNT = 15
-
 
 class LeaderChanges(Faults):
+    repetition_count = 15
+
     def list_steps(self) -> dict[str, Callable[[], None]]:
         return {
             "the leader is paused for 0.2 s, repeatedly": partial(self.pause_leaders, 0.2),
@@ -22,7 +22,7 @@ class LeaderChanges(Faults):
         }
 
     def pause_leaders(self, duration_s: float) -> None:
-        for _ in range(REPETITION_COUNT):
+        for _ in range(self.repetition_count):
             nodes = [self.cluster.find_leader()]
             pause_nodes(nodes)
             time.sleep(duration_s)
@@ -30,7 +30,7 @@ class LeaderChanges(Faults):
             time.sleep(self.generator.uniform(0.3, 2.5))
 
     def isolate_leaders(self) -> None:
-        for _ in range(REPETITION_COUNT):
+        for _ in range(self.repetition_count):
             self.cut_peer_links(self.cluster.find_leader().name)
             time.sleep(self.generator.uniform(0.2, 1))
             self.cluster.relay.heal_links()
@@ -41,7 +41,7 @@ class LeaderChanges(Faults):
 
     def kill_leaders_with_lagging_follower(self) -> None:
         """If that follower is the successor, only the other one has the last committed entries."""
-        for _ in range(REPETITION_COUNT):
+        for _ in range(self.repetition_count):
             leader = self.cluster.find_leader()
             follower = self.generator.choice([node for node in self.cluster.ledgers if node is not leader])
             self.cut_one_link(leader.name, follower.name)
@@ -57,7 +57,7 @@ class LeaderChanges(Faults):
         self.cluster.relay.cut_links(lambda *pair: pair == (sender, receiver))
 
     def restart_leaders(self) -> None:
-        for _ in range(REPETITION_COUNT):
+        for _ in range(self.repetition_count):
             nodes = [self.cluster.find_leader()]
             self.cluster.kill_nodes(nodes, signal.SIGTERM)
             self.cluster.start_nodes(nodes)
