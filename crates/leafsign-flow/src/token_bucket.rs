@@ -22,6 +22,14 @@ impl TokenBucket {
         self.full_at.saturating_sub(self.interval * (self.capacity - 1))
     }
 
+    /// Keeps the count of tokens.
+    pub fn set_interval(&mut self, now: Duration, interval: Duration) {
+        if interval != self.interval {
+            let missing_count = self.full_at.saturating_sub(now).div_duration_f64(self.interval);
+            (self.interval, self.full_at) = (interval, now + interval.mul_f64(missing_count));
+        }
+    }
+
     /// Takes the next token ahead of its time, unless another one is already borrowed.
     pub fn borrow_token(&mut self, now: Duration) -> bool {
         let can_borrow = now + self.interval >= self.get_next_token_time();

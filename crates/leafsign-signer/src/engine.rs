@@ -559,7 +559,7 @@ impl SignTask {
     }
 
     fn get_client(&self) -> Client {
-        Client::Team(self.job.get_binding().get_leaf().team_id)
+        self.job.client
     }
 
     /// The message is hashed for the binding, for the signature, and to verify it.

@@ -30,6 +30,8 @@ pub enum Client {
     Token(TokenHash),
     /// Tokens that the ledger has not accepted recently: their connection, and the index of their group.
     Connection(u64, u8),
+    /// In the pool, the requests of all teams that a stall of the ledger has delayed.
+    Delayed,
 }
 
 /// A bounded resource of which no client may hold more than remains free (Choudhury and Hahne's

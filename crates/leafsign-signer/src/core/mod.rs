@@ -106,7 +106,8 @@ pub struct CoreConfig {
     pub max_clock_error: Duration,
     /// Lower bound for the size of leases; 0 lets demand decide.
     pub min_lease_len: u64,
-    /// Least average time between two batches to the ledger while an earlier one is unanswered.
+    /// Least average time between two batches to the ledger while an earlier one is unanswered, and
+    /// this signer or the ledger is busy.
     pub batch_interval: Duration,
     /// Most unfinished requests; one team may hold half of them.
     pub queue_capacity: u64,
@@ -339,6 +340,7 @@ impl Core {
         if now >= self.next_heartbeat_at {
             self.send_heartbeats(context);
             self.tree_jobs.start_period();
+            self.update_batch_interval(now);
             self.submissions.release_deferred_copies(now);
         }
         if self.replicas.get_home().is_some() {

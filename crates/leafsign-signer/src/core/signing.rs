@@ -12,7 +12,7 @@ use leafsign_protocol::{TeamId, TreeId};
 use super::admission::MAX_LIGHT_COUNT;
 use super::submissions::PendingRequest;
 use super::{
-    Action, Binding, Client, Context, Core, HEARTBEAT_INTERVAL, LEDGER_TIMEOUT, Service,
+    Action, Binding, CallId, Client, Context, Core, HEARTBEAT_INTERVAL, LEDGER_TIMEOUT, Service,
     create_unavailable_problem,
 };
 use crate::jobs::{JobOutput, Output, SignJob, SignJobError, SignReceipt, SubtreeId, Tree};
@@ -27,6 +27,9 @@ const MAX_WINDOW_PER_THREAD: usize = 128;
 const FIRST_RATE_PER_THREAD: f64 = 10_000.0;
 /// The computation of a subtree counts as this many signatures.
 const SUBTREE_COST: usize = 32;
+/// A stall of the ledger is a gap of this length between two bindings, of which the second is late.
+/// The bindings of the same time after it are its backlog.
+const STALL_DURATION: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub(super) struct SigningQueue {
@@ -34,6 +37,11 @@ pub(super) struct SigningQueue {
     stage: Stage<Flow, BoundRequest>,
     /// Of the signatures that were computed, so that callers who leave do not raise it.
     rate: ServiceRate,
+    /// The backlog of a stall, by deadline, which goes before `stage`. Turns would leave a large team's
+    /// oldest requests behind the newest ones of all others.
+    delayed: BTreeMap<(Duration, CallId), BoundRequest>,
+    bound_at: Duration,
+    stall_ended_at: Option<Duration>,
     thread_count: usize,
     pub are_handshakes_waiting: bool,
     waiters: BTreeMap<Dependency, Vec<BoundRequest>>,
@@ -63,6 +71,7 @@ struct BoundRequest {
     binding: Binding,
     /// Whether it was last queued in its team's costly flow.
     is_costly: bool,
+    is_delayed: bool,
 }
 
 impl SigningQueue {
@@ -74,6 +83,9 @@ impl SigningQueue {
         Self {
             stage,
             rate,
+            delayed: BTreeMap::new(),
+            bound_at: Duration::ZERO,
+            stall_ended_at: None,
             thread_count,
             are_handshakes_waiting: false,
             waiters: BTreeMap::new(),
@@ -84,14 +96,14 @@ impl SigningQueue {
     pub fn list_metrics(&self) -> [StageMetrics; 2] {
         let queued_count = self.waiters.values().map(Vec::len).sum();
         [
-            self.stage.window.get_metrics("cpu_signatures", self.stage.queue.len()),
+            self.stage.window.get_metrics("cpu_signatures", self.count_queued()),
             StageMetrics { name: "subtree_requests", queued_count, ..StageMetrics::default() },
         ]
     }
 
     /// Returns how many requests wait for the threads.
     pub fn count_queued(&self) -> usize {
-        self.stage.queue.len()
+        self.stage.queue.len() + self.delayed.len()
     }
 
     /// Returns how many signatures the threads can compute in `duration`.
@@ -105,6 +117,8 @@ impl SigningQueue {
         is_removed: impl Fn(&PendingRequest) -> bool,
     ) -> Vec<PendingRequest> {
         let mut removed = self.stage.queue.remove_items(|bound| is_removed(&bound.pending));
+        let delayed = self.delayed.extract_if(.., |_, bound| is_removed(&bound.pending));
+        removed.extend(delayed.map(|(_, bound)| bound));
         self.waiters.retain(|_, waiters| {
             removed.extend(waiters.extract_if(.., |bound| is_removed(&bound.pending)));
             !waiters.is_empty()
@@ -117,7 +131,27 @@ impl SigningQueue {
         self.stage.window.cancel(permit);
     }
 
+    /// Returns whether a binding that took `delay` belongs to the backlog of a stall.
+    fn record_binding(&mut self, now: Duration, delay: Duration) -> bool {
+        let previous_at = std::mem::replace(&mut self.bound_at, now);
+        if delay >= CONGESTION_DELAY && now >= previous_at + STALL_DURATION {
+            self.stall_ended_at = Some(now);
+        }
+        self.stall_ended_at.is_some_and(|ended_at| now < ended_at + STALL_DURATION)
+    }
+
+    /// Removes the next request, unless the window is full.
+    fn pop_request(&mut self, now: Duration) -> Option<BoundRequest> {
+        let delayed = (self.stage.window.get_available() > 0).then(|| self.delayed.pop_first());
+        delayed.flatten().map(|(_, bound)| bound).or_else(|| self.stage.pop_item(now))
+    }
+
     fn queue_request(&mut self, bound: BoundRequest, is_costly: bool) {
+        if bound.is_delayed && !is_costly {
+            let key = (bound.pending.deadline, bound.pending.call.id);
+            self.delayed.insert(key, BoundRequest { is_costly, ..bound });
+            return;
+        }
         let flow = Flow { team_id: bound.binding.get_leaf().team_id, is_costly };
         let cost = if is_costly { SUBTREE_COST } else { 1 };
         // The requests that an election delayed are the oldest, and should still be signed first.
@@ -157,11 +191,18 @@ impl Core {
         if !binding.get_leaf().is_replayed {
             self.trees.count_request(binding.get_leaf().tree_id.key_id);
         }
-        self.step_durations.ledger.record_duration(pending.finish_step(now));
+        let delay = pending.finish_step(now);
+        self.step_durations.ledger.record_duration(delay);
+        // A batch or an overload could put any amount of work in front of the other teams, and a
+        // request whose caller has presumably left yields to them.
+        let is_delayed = self.signing.record_binding(now, delay)
+            && pending.is_single
+            && now < pending.deadline + STALL_DURATION
+            && !self.is_overloaded();
         pending.may_be_bound = true;
         pending.expires_at = pending.expires_at.max(now + LEDGER_TIMEOUT);
         let is_light = self.is_light(pending.call.client);
-        let bound = BoundRequest { pending, binding, is_costly: false };
+        let bound = BoundRequest { pending, binding, is_costly: false, is_delayed };
         if is_light {
             self.dispatch_request(bound, context);
         } else {
@@ -170,11 +211,11 @@ impl Core {
     }
 
     pub(super) fn dispatch_bound_requests(&mut self, context: &mut Context<'_>) {
-        while let Some(bound) = self.signing.stage.pop_item(context.time.monotonic) {
+        while let Some(bound) = self.signing.pop_request(context.time.monotonic) {
             self.dispatch_request(bound, context);
         }
         self.signing.record_work(context.time.monotonic, 0);
-        if !self.signing.stage.queue.is_empty() || self.signing.are_handshakes_waiting {
+        if self.signing.count_queued() > 0 || self.signing.are_handshakes_waiting {
             self.tree_jobs.record_backlog();
         }
     }
@@ -196,11 +237,13 @@ impl Core {
             if tree.locate_leaf(leaf.leaf_index + 1) != subtree_id {
                 self.trees.drop_checkpoints(subtree_id);
             }
-            let BoundRequest { mut pending, binding, .. } = bound;
+            let BoundRequest { mut pending, binding, is_delayed, .. } = bound;
+            let client = if is_delayed { Client::Delayed } else { Client::Team(leaf.team_id) };
             self.step_durations.signing_wait.record_duration(pending.finish_step(now));
             let permit = Some(signing.stage.window.acquire(now, 1));
             return context.actions.push(Action::Sign(SignJob {
                 call: pending.call,
+                client,
                 binding,
                 tree,
                 subtree,

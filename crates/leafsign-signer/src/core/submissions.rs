@@ -44,12 +44,21 @@ const BATCHES_PER_WINDOW: usize = 4;
 const OVERLOAD_SIGNING_BACKLOG: Duration = Duration::from_millis(30);
 /// Batches that may leave at once after a quiet period, so that random arrivals are not delayed.
 const BATCH_BURST_COUNT: u32 = 16;
+/// While neither side is busy, batches are up to this many times as frequent as `batch_interval`
+/// allows. That saves 3 ms of a request, and costs about 0.1 ms of CPU time per batch on each side.
+const MAX_BATCH_RATE_FACTOR: u32 = 4;
+/// The time between two batches is one such fraction for this many requests per thread and heartbeat period.
+const REQUESTS_PER_STEP: usize = 75;
+/// The ledger is busy while it reports at least this backlog.
+const BUSY_LEDGER_BACKLOG: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug)]
 pub(super) struct Submissions {
     /// Its unit is bytes of requests.
     stage: Stage<Client, PendingRequest>,
     batch_tokens: TokenBucket,
+    /// The requests that were queued in this heartbeat period.
+    recent_request_count: usize,
     /// Whether the current input has queued a light client's request.
     has_light_request: bool,
     /// Of the requests of the latest call.
@@ -81,6 +90,8 @@ pub(super) struct PendingRequest {
     /// Whether a copy with an unknown outcome was submitted, so that no refusal is definite.
     pub may_be_bound: bool,
     pub step_started_at: Duration,
+    /// Whether its call has no other request.
+    pub is_single: bool,
 }
 
 impl Submissions {
@@ -91,6 +102,7 @@ impl Submissions {
                 MIN_WINDOW_BYTES..=MAX_WINDOW_BYTES,
             )),
             batch_tokens: TokenBucket::new(config.batch_interval, BATCH_BURST_COUNT),
+            recent_request_count: 0,
             has_light_request: false,
             mean_request_bytes: 0,
             has_abandoned_request: false,
@@ -128,6 +140,7 @@ impl Submissions {
     fn queue_call(&mut self, requests: Vec<PendingRequest>) {
         let Some(first) = requests.first() else { return };
         self.mean_request_bytes = count_bytes(&requests) / requests.len();
+        self.recent_request_count += requests.len();
         self.stage.push_group(first.call.client, first.deadline, self.mean_request_bytes, requests);
     }
 
@@ -181,6 +194,19 @@ impl Core {
                 ..StageMetrics::default()
             },
         ]
+    }
+
+    /// Call it once per heartbeat period.
+    pub(super) fn update_batch_interval(&mut self, now: Duration) {
+        let request_count = std::mem::take(&mut self.submissions.recent_request_count);
+        let load = request_count / (REQUESTS_PER_STEP * self.config.thread_count);
+        let backlog = self.replicas.get_home().map(|home| self.replicas.get_backlog_delay(home));
+        let step_count = match backlog.is_some_and(|backlog| backlog < BUSY_LEDGER_BACKLOG) {
+            true => load.clamp(1, MAX_BATCH_RATE_FACTOR as usize) as u32,
+            false => MAX_BATCH_RATE_FACTOR,
+        };
+        let interval = self.config.batch_interval * step_count / MAX_BATCH_RATE_FACTOR;
+        self.submissions.batch_tokens.set_interval(now, interval);
     }
 
     /// Returns when `send_submissions` next has something to do without another input.

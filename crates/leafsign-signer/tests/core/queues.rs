@@ -9,6 +9,8 @@ use crate::harness::*;
 #[test]
 fn sends_requests_at_once_up_to_a_bounded_message_rate() {
     let mut harness = Harness::start();
+    harness.backlog_ms = 10;
+    harness.advance_ms(200);
     (0..50).for_each(|call_id| harness.request(1, call_id..call_id + 1));
     let list_lens = |harness: &mut Harness| {
         harness.take_batches().iter().map(|batch| batch.requests.len()).collect::<Vec<_>>()
@@ -21,6 +23,50 @@ fn sends_requests_at_once_up_to_a_bounded_message_rate() {
         harness.advance_ms(1);
     }
     assert_eq!(list_lens(&mut harness), [4; 100]);
+}
+
+#[test]
+fn sends_more_frequent_batches_at_a_moderate_load_if_the_ledger_has_no_backlog() {
+    for (requests_per_ms, expected_batch_count) in [(1, 48), (4, 12)] {
+        let mut harness = Harness::start_with_capacity(8192);
+        let mut call_ids = 0..;
+        let [_, batch_count] = [150, 48].map(|duration_ms| {
+            for _ in 0..duration_ms {
+                for call_id in call_ids.by_ref().take(requests_per_ms) {
+                    harness.request(1, call_id..call_id + 1);
+                }
+                harness.advance_ms(1);
+            }
+            harness.take_batches().len()
+        });
+        assert_eq!(batch_count, expected_batch_count, "{requests_per_ms} requests per ms");
+    }
+}
+
+/// Team 1 sends 300 single requests, team 2 one batch, and team 3 then 100 single requests. Returns
+/// the calls in the order of their signatures, if the ledger answers them all after `stall_ms`.
+fn sign_after_stall(stall_ms: u64) -> Vec<u64> {
+    let mut harness = Harness::start_with_capacity(8192);
+    (1..=3).for_each(|team| harness.sign_once(team, 1000 + u64::from(team)));
+    (0..300).for_each(|call_id| harness.request(1, call_id..call_id + 1));
+    harness.request(2, 300..400);
+    harness.advance_ms(20);
+    (400..500).for_each(|call_id| harness.request(3, call_id..call_id + 1));
+    harness.advance_ms(stall_ms);
+    harness.take_batches().iter().for_each(|batch| harness.bind(batch));
+    harness.sign_all().into_iter().map(|(call_id, _)| call_id).collect()
+}
+
+#[test]
+fn signs_the_single_requests_of_a_stall_oldest_first_and_others_in_turns() {
+    let find_last_indexes = |call_ids: Vec<u64>| {
+        [0..300, 300..400, 400..500]
+            .map(|range| call_ids.iter().rposition(|call_id| range.contains(call_id)).unwrap())
+    };
+    let [oldest, batch, newest] = find_last_indexes(sign_after_stall(350));
+    assert!(oldest < newest && newest < batch, "last indexes {oldest}, {batch} and {newest}");
+    let [oldest, _, newest] = find_last_indexes(sign_after_stall(100));
+    assert!(newest < oldest, "last indexes {oldest} and {newest}");
 }
 
 #[test]

@@ -13,7 +13,7 @@ use leafsign_protocol::{KeyLeafIndex, MessageDigest, TreeLeafIndex};
 use sha2::{Digest, Sha256};
 
 use super::{SubtreeId, Tree, estimate_leaf_cost};
-use crate::core::{Binding, Call, CallId};
+use crate::core::{Binding, Call, CallId, Client};
 
 /// Signs each job's message, all in one pass over the hash lanes.
 pub fn sign_messages(jobs: &[(&SignJob, &[u8])]) -> Vec<Result<Signature, SignJobError>> {
@@ -72,6 +72,8 @@ pub struct SignJob {
     pub(crate) subtree: Arc<Subtree>,
     /// `None` after [`Self::take_permit`].
     pub(crate) permit: Option<Permit>,
+    /// With whose other work it takes turns in the pool.
+    pub(crate) client: Client,
 }
 
 /// A verified signature.

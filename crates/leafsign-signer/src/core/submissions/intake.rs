@@ -53,6 +53,7 @@ impl Core {
         let client = self.admission.identify_client(connection_id, &token_hash);
         let start = context.time.monotonic + get_extra_time(calls.len());
         let (deadline, expires_at) = (start + REQUEST_TIMEOUT, start + LEDGER_TIMEOUT);
+        let is_single = calls.len() == 1;
         let admit = |(call_id, request)| {
             let call = self.admit_call(client, token_hash, call_id, context)?;
             Some(PendingRequest {
@@ -62,6 +63,7 @@ impl Core {
                 expires_at,
                 may_be_bound: false,
                 step_started_at: context.time.monotonic,
+                is_single,
             })
         };
         let requests = calls.into_iter().filter_map(admit).collect();
