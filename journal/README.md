@@ -29,6 +29,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Follower commit counting](follower-commit.md) saves a round trip.
 - [The pause when the leader changes](failover.md). Its elections are **replaced** by [an own core](consensus.md).
 - [The slowest request of a failover](failover-tail.md), with heads.
+- [Shortening a failover](suspicion-timeout.md): stalling hosts, writes in series, and the signer's backlog.
+- [The steps of one request](request-steps.md), and the attempts to shorten them.
 - [Duplicated and pipelined writes of a head](head-writes.md).
 - [A region without its replica](shortcut.md).
 - [Overload of the ledger](ledger-congestion.md). Its fixed target is **replaced** by the next entry.
@@ -212,7 +214,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A report from before a clock gap counted as a witness](bug-stale-witness.md).
 - [Slow stores stopped signing](bug-slow-stores.md).
 - [A replica briefly reports intact stores as lost](bug-transient-seal.md).
-- [Very lossy or slow links stopped signing](bug-impaired-links.md).
+- [Very lossy or slow links stopped signing](bug-impaired-links.md). Its timeout is partly **replaced** by [a shorter one](suspicion-timeout.md).
 - [Transfers timed out while they advanced](bug-timeouts-ignored-progress.md).
 - [Two tokens with one ID could not both be revoked](bug-token-id-collision.md).
 - [A live token was written to every Raft log](bug-token-text-in-log.md).
