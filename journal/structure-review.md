@@ -58,7 +58,7 @@ The features of 0.5.0 had made the first worse. The counts are of `replica/` and
 Three more assertions are in `reservations/head.rs`, where they replace four that checked only some writes, and two are in `state/leaves.rs`.
 
 **The count of methods hardly fell.** Each rule that left needs a method that collects its inputs, and splitting long methods added others.
-The gain is that the rules can be tested without a cluster. [Architecture](../docs/internals/architecture.md) lists the components.
+The gain is that the rules can be tested without a cluster. [Architecture](../docs/internals/architecture.md#the-code-of-a-replica) lists the components.
 
 **Words.** *Record* is `StoreRecord` or `ArchiveRecord`. The other meanings got their own words:
 
