@@ -6,10 +6,12 @@ mod interruptions;
 mod previous_release;
 
 use leafsign_bench::check::ViolationKind;
-use leafsign_testkit::cluster::copy_directory;
+use leafsign_testkit::cluster::{Node, copy_directory, wait_until};
 
 use self::fixture::{ONE_LEVEL, SMALL_TWO_LEVELS, SignatureChecker, Site, TWO_LEVELS};
-use crate::recovery_fixture::{format_generation_command, start_with_clock_offset};
+use crate::recovery_fixture::{
+    format_generation_command, list_directory_stores, start_with_clock_offset,
+};
 
 const KEYS: &[&str] = &["one", "two"];
 const LATER_KEYS: &[&str] = &["later-one", "later-two"];
@@ -245,4 +247,43 @@ fn each_source_of_the_last_number_shows_the_generation() {
     site.start_nodes();
     site.assert_failure(&format_generation_command(2), 1, "at least 3");
     assert_eq!(site.cluster.get_cluster_status()["highest_generation"], 2);
+}
+
+#[test]
+fn disk_of_a_later_generation_seals_the_earlier_one_and_the_status_names_it() {
+    let (production, mut checker) = start_production();
+    let backup = production.take_backup("backup");
+    production.kill_nodes();
+    let other = production.start_generation_elsewhere(&backup, 1);
+    checker.sign_round(&other, 1, KEYS);
+    other.kill_nodes();
+    let (cluster, node) = (&production.cluster, production.cluster.get_ledger(1));
+    node.wipe_data();
+    copy_directory(&other.cluster.get_ledger(1).data_dir, &node.data_dir);
+    cluster.list_nodes().filter(|it| it.name != node.name).for_each(Node::start);
+    wait_until("the ledger accepts --nothing-lost", || {
+        production.is_successful("leafsign recover --nothing-lost").then_some(())
+    });
+    cluster.wait_for_signers(&Vec::from_iter(&cluster.signers));
+    checker.sign_round(&production, 0, KEYS);
+
+    for change in [Node::start, Node::kill] {
+        change(node);
+        let status = wait_until("the ledger is sealed", || {
+            Some(cluster.get_cluster_status()).filter(|status| status["state"] == "sealed")
+        });
+        let expected = "A node or a store shows generation 1, which may have replaced this ledger";
+        assert!(status["advice"].as_str().unwrap().starts_with(expected), "{status}");
+    }
+
+    // The runbook's return to the later generation.
+    production.kill_nodes();
+    let urls = list_directory_stores(other.get_store_parent());
+    cluster
+        .ledgers
+        .iter()
+        .for_each(|it| it.edit_config([("reservation_stores", urls.clone().into())]));
+    production.start_nodes();
+    assert_eq!(production.recover_restored()["generation"], 1);
+    checker.sign_round(&production, 1, KEYS);
 }

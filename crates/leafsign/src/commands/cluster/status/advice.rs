@@ -73,7 +73,8 @@ fn assess_quorum(
         }
         let partial_copies = describe_partial_copies(statuses);
         if !idle.is_empty() {
-            let remedy = describe_later_generation(statuses).unwrap_or(
+            let ready = statuses.iter().filter(|status| status.readiness == Readiness::Ready);
+            let remedy = describe_later_generation(ready.copied()).unwrap_or(
                 "A replica that is started rejoins by itself; for a lost machine, run `leafsign cluster replace`.".into(),
             );
             let note = partial_copies.map_or(String::new(), |advice| format!(" Also {advice}"));
@@ -101,7 +102,12 @@ fn assess_quorum(
         _ => None,
     });
     if let Some((_, _, cause)) = seals.max() {
-        return (State::Sealed, Some(cause.clone()));
+        // A replica that has seen a later generation looks for its head in that generation's stores.
+        let advice =
+            describe_later_generation(statuses.iter().copied()).map_or(cause.clone(), |it| {
+                format!("{it} Only if `reservation_stores` names that generation's stores: {cause}")
+            });
+        return (State::Sealed, Some(advice));
     }
     let has_history = statuses.iter().any(|status| status.last_log.is_some());
     let advice = match fault.filter(|_| has_history && 2 * statuses.len() > replicas.len()) {
@@ -125,10 +131,11 @@ fn assess_quorum(
 }
 
 /// A replica whose log or head has an entry of a later generation never follows an earlier one.
-fn describe_later_generation(statuses: &[&ReplicaStatus]) -> Option<String> {
-    let ready = statuses.iter().filter(|status| status.readiness == Readiness::Ready);
+fn describe_later_generation<'a>(
+    statuses: impl Iterator<Item = &'a ReplicaStatus>,
+) -> Option<String> {
     let generation =
-        ready.filter_map(|status| status.generation.0).find(|it| it.highest > it.current)?;
+        statuses.filter_map(|status| status.generation.0).find(|it| it.highest > it.current)?;
     Some(format!(
         "A node or a store shows generation {}, which may have replaced this ledger; see \"A later generation holds a \
          replica\" in docs/operating/recovery.md.",
