@@ -300,6 +300,7 @@ impl Operator {
         let start_time = Instant::now();
         loop {
             let statuses = self.get_statuses().await;
+            let has_answer = statuses.iter().any(Result::is_ok);
             let ready = statuses
                 .into_iter()
                 .flatten()
@@ -307,11 +308,13 @@ impl Operator {
             if let Some(status) = ready.min_by_key(|status| status.leader == Some(status.id.slot)) {
                 return Ok(status);
             }
-            ensure!(
-                start_time.elapsed() < self.timeout,
-                "no replica is ready after {:?}; see `leafsign cluster status`",
-                self.timeout
-            );
+            if start_time.elapsed() >= self.timeout {
+                let cause = match has_answer {
+                    true => "see `leafsign cluster status`".into(),
+                    false => self.describe_failures().await,
+                };
+                bail!("no replica is ready after {:?}; {cause}", self.timeout);
+            }
             sleep(RETRY_DELAY).await;
         }
     }

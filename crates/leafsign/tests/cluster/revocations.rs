@@ -194,6 +194,17 @@ fn roll_back_ledger(cluster: &Cluster, change_files: fn(&Cluster), restore_files
 }
 
 #[test]
+fn backup_with_a_revoked_certificate_names_the_revocation() {
+    let cluster = create_builder().signer_count(1).start();
+    revoke_operator(&cluster);
+    let arguments =
+        "cluster backup --output backup --operator-config revoked/operator.toml --timeout 2";
+    let output = cluster.create_command(arguments.split(' ')).output().unwrap();
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(error.contains("no replica is ready") && error.contains("Revoked"), "{error}");
+}
+
+#[test]
 fn coordinator_on_an_old_disk_refuses_an_operator_that_its_peers_have_revoked() {
     let cluster = create_builder().signer_count(1).start();
     assert_coordinator_refuses_operator(&cluster, revoke_operator);

@@ -110,11 +110,12 @@ fn status_warns_until_a_backup_has_the_sectors() {
             (status.starts_with("ready") && status.contains(text) == is_expected).then_some(())
         })
     };
-    wait_for_warning("would end those keys. Take a backup", true);
+    wait_for_warning("could not sign again. Take a backup", true);
     // A backup can precede the acceptance of the sectors, and then does not end the warning.
     wait_until("a backup has the sectors", || {
         fixture.run("cluster backup --output-directory new");
-        (!fixture.run("cluster status").contains("no backup has the sectors")).then_some(())
+        (!fixture.run("cluster status").contains("no backup shows the recovery leaves"))
+            .then_some(())
     });
-    wait_for_warning("no backup has the sectors", false);
+    wait_for_warning("no backup shows the recovery leaves", false);
 }

@@ -18,8 +18,8 @@ pub fn list_warnings(statuses: &[&ReplicaStatus]) -> Vec<String> {
         let first_step =
             if status.cluster_version < 5 { "Finish the upgrade, and take" } else { "Take" };
         warnings.push(format!(
-            "no backup has the sectors of every key, so a restore without the reservation stores would end \
-             those keys. {first_step} a backup."
+            "no backup shows the recovery leaves of every key, so after a loss of the reservation stores those \
+             keys could not sign again. {first_step} a backup."
         ));
     }
     warnings

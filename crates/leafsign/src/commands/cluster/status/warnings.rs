@@ -41,7 +41,8 @@ pub fn list_warnings(
         let slot = status.id.slot;
         if let Some(offset) = status.damaged_archive_offset {
             warnings.push(format!(
-                "the archive of {slot} is damaged at offset {offset}, and no peer has supplied that record yet."
+                "the archive of {slot} is damaged at offset {offset}, and no peer has supplied that record yet. \
+                 See docs/operating/damaged-archive.md."
             ));
         }
         if let Some(seconds) = status.disk_space.and_then(forecast_full_disk) {
