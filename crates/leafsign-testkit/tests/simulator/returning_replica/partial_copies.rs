@@ -216,6 +216,34 @@ fn signs_after_a_restore_while_only_the_backup_has_the_history() {
     });
 }
 
+/// The records between the snapshot and the partial copies' last segment are then on no disk.
+#[test]
+fn rollback_of_the_only_full_copy_needs_a_restore() {
+    assert_passes(&create_partial_settings(), |world| {
+        keep_signing(world, 2000)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        sign_old_requests(world)?;
+        let [full, partial @ ..] = <[Slot; 3]>::try_from(rank_slots(world)).unwrap();
+        let partial_nodes = partial.map(NodeId::Replica).to_vec();
+        for slot in partial {
+            world.inject_fault(Fault::EraseDisks(vec![NodeId::Replica(slot)]));
+            world.run_for(100)?;
+            assert!(world.run_until(TIMEOUT_MS, |world| is_partial_voter(world, slot))?);
+        }
+        world.inject_fault(Fault::RestoreDisks { nodes: vec![NodeId::Replica(full)], snapshot: 0 });
+        world.run_for(TIMEOUT_MS)?;
+        assert!(!find_status(world, full).unwrap().voting_replicas.contains(&full));
+        assert_eq!(count_full_copies(world).unwrap_or(0), 0);
+
+        kill(world, list_replicas(world), 100);
+        world.inject_fault(Fault::EraseDisks(partial_nodes));
+        wait_for_seal(world)?;
+        recover_restored(world)?;
+        finish_copy(world)?;
+        sign(world, MAIN_KEY)
+    });
+}
+
 /// The history's rate limits only a partial copy, which would need over a minute.
 #[test]
 fn lagging_replica_copies_all_that_it_lacks_before_it_votes() {
