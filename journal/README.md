@@ -224,3 +224,4 @@ Each entry records one design decision: the problem, the options with their numb
 - [Three verifiers accepted what they must refuse](bug-verifiers-accepted-too-much.md).
 - [A backup kept bytes that the ledger had corrected](bug-backup-keeps-old-bytes.md).
 - [One damaged record lost its whole block](bug-lost-block.md).
+- [The known issues before release 0.5.0](known-issues-0.5.0.md): their fixes, and what stays open.
