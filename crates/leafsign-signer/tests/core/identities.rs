@@ -1,13 +1,15 @@
 //! The identities of calls and sessions, and the copies that a signer must not send (I11).
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use leafsign_lms::{HashFamily, KeyParams};
 use leafsign_protocol::admin::{AdminRequest, KeySpec, KeyUpdate};
 use leafsign_protocol::operation::{CallIdentity, get_start_time_ms};
-use leafsign_protocol::signer::{Outcome, SignerCommand};
-use leafsign_protocol::{Appended, ErrorCode, Refusal, Slot, TokenHash};
+use leafsign_protocol::signer::{BoundLeaf, Outcome, SignResult, SignerCommand};
+use leafsign_protocol::{Appended, ErrorCode, Refusal, Slot, TeamId, TokenHash};
 use leafsign_signer::core::{CallId, Input};
+use leafsign_signer::jobs::sign_messages;
 
 use crate::harness::*;
 
@@ -112,6 +114,41 @@ fn sends_no_further_copy_of_an_abandoned_call() {
     harness.handle_input(Input::LinkReset(Slot(0)));
     assert_eq!(harness.take_batch().requests, [create_request(1, 6)]);
     assert_eq!(Vec::from_iter(harness.problems.into_keys()), [0, 5]);
+}
+
+#[test]
+fn reports_a_duplicate_as_replayed_after_the_removal_of_an_abandoned_call() {
+    let mut harness = Harness::start();
+    let calls = [(0, 0), (1, 1), (2, 1)]
+        .map(|(call_id, request_id)| (CallId(call_id), create_request(1, request_id)));
+    harness.handle_input(Input::Sign { connection_id: 1, calls: calls.into() });
+    let first_copy = harness.take_batch();
+    harness.handle_input(Input::Abandon([CallId(0)].into()));
+    harness.replicas[0].readiness = None;
+    harness.advance_ms(500);
+    let second_copy = harness.take_batch();
+    assert_eq!(second_copy.sequence, first_copy.sequence);
+    assert_eq!(second_copy.requests, first_copy.requests[1..]);
+
+    let results = [(0, false), (1, false), (1, true)].map(|(leaf_index, is_replayed)| SignResult {
+        request: create_request(1, leaf_index.into()),
+        result: Ok(BoundLeaf { team_id: TeamId(1), tree_id: TREE_ID, leaf_index, is_replayed }),
+    });
+    let outcome = Outcome::Signed {
+        results: results.to_vec().into(),
+        leases: Vec::new(),
+        has_other_copies: false,
+    };
+    harness.answer(first_copy.slot, first_copy.sequence, outcome);
+
+    let mut replayed_flags = BTreeMap::new();
+    harness.run_tree_work();
+    while let Some(job) = harness.sign_jobs.pop() {
+        let signature = sign_messages(&[(&job, &1_u64.to_be_bytes())]).remove(0).unwrap();
+        replayed_flags.insert(job.get_call_id().0, signature.is_replayed);
+        harness.handle_input(Input::SignJobsFinished(vec![job.into_receipt(None)]));
+    }
+    assert_eq!(replayed_flags, [(1, false), (2, true)].into());
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! The ledger's answers to submissions.
 
+use std::collections::VecDeque;
+
 use leafsign_protocol::admin::{AdminReply, AdminRequest};
 use leafsign_protocol::http::Problem;
 use leafsign_protocol::signer::{MarkTag, Outcome, Readiness, SignResult, TokenOwner};
@@ -92,17 +94,20 @@ impl Core {
         context: &mut Context<'_>,
     ) {
         let now = context.time.monotonic;
-        for (index, mut pending) in requests.into_iter().enumerate() {
+        // Each result answers one request, since those of equal requests differ in `is_replayed`.
+        // Indexes do not correspond: the answered copy may include requests that were removed since.
+        let mut unused_results = VecDeque::from_iter(results);
+        for mut pending in requests {
             let request = &pending.request;
-            // The position only says where to look first.
-            let mut candidates = results.get(index).into_iter().chain(results);
-            let Some(answer) =
-                candidates.find_map(|result| Binding::from_result(request, result, mark_raised))
-            else {
+            let first_match = unused_results.iter().enumerate().find_map(|(index, result)| {
+                Some((index, Binding::from_result(request, result, mark_raised)?))
+            });
+            let Some((result_index, answer)) = first_match else {
                 pending.may_be_bound = true;
                 self.submissions.queue_request(pending);
                 continue;
             };
+            unused_results.remove(result_index);
             // A signer that leaves service builds no tree, so it sends waiting callers elsewhere.
             let must_hold =
                 self.service == Service::Serving && matches!(answer, Err(Refusal::TreeNotReady));
