@@ -35,7 +35,7 @@ Two behaviours were not in the manual, and are now:
 - **`REFUSED_STREAM` in place of a 503**, in four runs with cancellations and a connection window of 64 KiB, or with small or changing windows: 17 to 498 streams. The filter does that by design if the window has no room. Node does not retry such a stream.
 - **Node never emits `close` for some refused streams.** If the signer's connection window holds back a request's body for longer than the refusal's delay, the filter sends the 503 and `RST_STREAM(NO_ERROR)`, as RFC 9113 section 8.1 permits.
   Node emits `response` and `end`, but keeps the stream. A client that waited for `close` hung in three runs; in the traced one, its 278 open streams equalled the count of the filter's 503s. Three further runs waited for `end`, and left 282 to 6,202 streams open. Release 0.4.0 left no stream open in two runs.
-  A mock server without TLS that sent the same frames did not reproduce it, so the condition inside Node is not known. Holding the refusal until the body has arrived would probably avoid it, and was not tried. This stays open, without a test.
+  A mock server without TLS that sent the same frames did not reproduce it, so the condition inside Node is not known. Holding the refusal until the body has arrived would probably avoid it, and was not tried. [That was done later](shedding.md#a-refusal-waits-for-its-request).
 
 ## Not reached
 

@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-/// With the short backlog, a thread closes up to 25,000 sockets a second, in a quarter of its time.
+/// With the short backlog, a thread closes at most 25,000 sockets a second. A busy one starts its passes
+/// late, and reaches about half of that.
 const PASS_INTERVAL: Duration = Duration::from_millis(10);
 /// Two passes per this interval close 3,000 a second.
 const FLOOD_INTERVAL: Duration = Duration::from_millis(160);
