@@ -1,7 +1,7 @@
 # Overload from every kind of plain client
 
 **Problem.** [The filter](shedding.md) served only single requests on HTTP/2 with a wide window. The aim is a goodput of 90% at three to five times the capacity, a 503 within 450 ms, and normal latency 2 s after the load falls to 70%.
-**The 90% is still missed for every kind.** Batches no longer collapse, and HTTP/1.1 recovers.
+The first round missed the 90% for every kind. [The second](#second-round) reaches it for HTTP/1.1 pools that do not queue, and comes close for HTTP/2 at three times the capacity.
 
 **Method.** `signer-run --cases KIND,overload:FACTOR`: one signer on two cores with built trees, 300 teams, and three attempts per call. Goodput starts after the first second, and is relative to a closed loop of the same kind.
 All figures are single runs. *Intel* is a Xeon with AVX-512 that other work shared, in runs of 6 s; runs in which the signer lost its cores are left out.
@@ -59,3 +59,55 @@ Wrong guesses:
 ## New connections
 
 Unchanged: 83% at 3 times on Intel, 74% and 77% on Zen 3. No call failed from the third second afterwards. The signer accepts and closes three connections for each handshake.
+
+## Second round
+
+**Method.** `signer-run --keys 1 --seconds 7 --prebuilt-leaves 100000`, without link-time optimization, on the Intel host at load averages of 40 to 150. The signer's two threads were pinned to a core each; otherwise they got one core together.
+The speed of those cores varied by 20% between the closed loop and the overload, so goodput can exceed 100%. The steadier figure is the *hashing ratio*: the share of the signer's samples in the hash kernels during the overload, divided by that in the closed loop.
+It equals the goodput if both cores stay busy. Each change was switched off alone, in one binary. Every figure is a single run.
+
+### HTTP/2
+
+| at five times the capacity | hashing ratio | goodput |
+|---|---|---|
+| All changes, in four runs | 82%, 82%, 79%, 82% | 78%, 83%, 75%, 80% |
+| Without **trusting the filter's admission** | 69% | 64% |
+| Without **skipping the pool's search** when no flow is eligible | 77% | 71% |
+| Dropped: a binding horizon of 60 ms instead of 30 | 78% | 73% |
+| Dropped: four times as many polls per batch of signatures during overload. Without it: | 82% | 89% |
+| Dropped: no search for a batch while the cores are full. Without it: | 78% | 72% |
+
+The first two runs of the first row still had the last two dropped changes. Only the second row is clearly outside the noise.
+**That was the largest part.** The filter admitted up to four requests of a team at its limit, and the connection then asked again and refused most of them.
+Their bodies had not been read yet, so each took the path with a future, a timer and JSON. A cache of token hashes per thread cut the filter's own functions from 1.9% to 1.3% of the profile, at 60,000 and 84,000 refusals a second.
+
+At three times the capacity the hashing ratio was 88% and 88%, and goodput 75% and 82%. On an idle Zen 3, with two clusters side by side, goodput was 91% at three times.
+At five times it was 52% before, beside 61% after; two variants with a dropped change gave 69% and 83%. So that machine varies by 20 points when generators run, and the earlier 53% against 61% to 73% shows no regression.
+
+**The bottleneck at five times.** Hashing has 60% of the samples, and 90% needs 66%. Each signature brings 16 refusals, which take about 8 points: 2 µs each, of which reading and decrypting are half.
+The logins of refused jobs take about 7 points, a third of that in verifying their ES256 signatures. With free refusals the ratio would be about 91%.
+
+### HTTP/1.1
+
+The profile showed the network thread full, with a fifth of its time in handshakes: the pool grew until the polls made its requests time out, and each timeout cost a connection.
+A refusal on its own connection takes about 50 µs with cold caches, not the 10 µs estimated above. Accepting and closing a socket takes 11 µs.
+
+| at three times the capacity | hashing ratio | goodput |
+|---|---|---|
+| Before | 74% | 55%; 58% on Zen 3 |
+| The delay of a first request's 503 counts from its connection's arrival, and a host's new sockets are closed once 1,024 connections wait for a refusal | 77% | 68% |
+| Connections that wait for a poll count too, and the limit is 256 | 95% | no valid capacity; **no 503 at all** |
+| Also a caller that leaves its sign job counts as overload, with a limit of 512 | 85% | 90%, 80% |
+| A limit of 256, pauses of 160 ms in a flood, and no task for a refused body | 92% | 87%; 65% on Zen 3 |
+| **Also queued handshakes count, and a flood throttles them** | 95%, 93%, 94% | **95%, 90%, 103%** |
+
+Before the last row, one pass could admit 512 sockets at once. That presumably explains Zen 3, where the generator also lacked cores. The last row has not run there.
+At 1.5 times the capacity, goodput was 90% and 111%. After three times, the first second with no failed call was the fourth, the fourth and the third; the excess calls themselves retry for 1.9 s.
+
+**The price.** Only 4% to 5% of the failed attempts at three times get a 503, and 8% to 14% at 1.5 times. The kernel ignores most attempts to connect, from every host.
+A 503 for all 42,000 excess attempts a second would take two cores. At 1.5 times, half or more of the failed attempts still time out.
+
+**A pool that queues is still missed:** 75% and 70%, with calls failing for all of the 5 s afterwards. The signer uses 1.3 to 1.4 cores, since the pool sends each request just before its timeout.
+Only failing its attempts to connect shortens that queue. Pausing only while the cores are overloaded, and otherwise closing every socket, gave 61% and no recovery, with the generator 3.5 s behind. It was dropped.
+
+One request per connection is unchanged at three times: 97% beside 98%.

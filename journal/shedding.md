@@ -53,3 +53,18 @@ So refusals are no longer the main cost. What remains is presumably the admitted
 The first 1.35 s are a fifth of these runs, and in them a signer still treats the overload as a burst. Longer runs were not made.
 
 [plain-clients.md](plain-clients.md) continues with HTTP/1.1, `sign-batch`, default windows and new connections.
+
+## A refusal waits for its request
+
+The filter sent its 503 and `RST_STREAM(NO_ERROR)` after 250 ms, whether or not the request's body had ended, and `REFUSED_STREAM` after 125 ms more without room in the client's window.
+Node 20 [then omitted `close`](leaf-hashes-check.md#shedding). Presumably it waits for a write that the window still blocks; that was not traced.
+
+| option | outcome |
+|---|---|
+| Send the 503 on time, and no reset | Rejected on paper. curl 7.88 can fail on a response during its upload, and the filter must remember the stream anyway. |
+| **Hold the 503 until the body has ended and the window has room,** for up to the 5 s for which any refused body is read | Chosen. Such a refusal moves to a second queue, so it delays no other. |
+
+One Node 20 client kept 3,400 streams open against a slowed signer, with default windows, and cancelled a fifth of them. Before, five runs left 53 to 161 streams unclosed, and had 18 to 1,004 `REFUSED_STREAM`.
+Afterwards one run had 1,925 refusals, and neither fault; a second had no refusal. Without cancellations the script reproduced nothing.
+
+The filter also gave up on an `Authorization` value of more than 128 bytes. So it shed no token with a [ticket](login-tickets.md), which every login gets late on release day. No benchmark is long enough to show that; it was found by reading.

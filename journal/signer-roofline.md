@@ -103,3 +103,33 @@ The first command's 200/s is left out, since the idle signer was building eight 
 | A step to 2,000/s: p99 in ms | 14, 48, 19 | 22, 34, 16 |
 
 Building, signing and verifying take about 350 µs of those 400, so 1.7 times while building is also beyond the roofline.
+
+## Each target, its bottleneck and its attempts
+
+780e8d3 and 665e609b took turns on the Intel host, twice each, with thin link-time optimization. The request path has not changed since, except under overload. A leaf took 181 to 211 µs, and 0.4.0's figures include one.
+
+```sh
+signer-run BINARY --keys 1 --seconds 7 --prebuilt-leaves 90000 --cases kept:200,new-connections,batch,saturated
+```
+
+| µs per signature | 0.4.0 | now | gain; target | bottleneck |
+|---|---|---|---|---|
+| Saturated, built trees | 416, 493 | 260, 275 | 1.6, 1.8; 3 | Hashing is 76%. Without any other cost the gain would be 2.1 to 2.4. |
+| Saturated, building | 416, 493 | 452, 456 | 0.9, 1.1; 1.7 | Hashing is 86%, so at most 1.3. |
+| Batches of 100 | 438, 488 | 234, 256 | 78%, 77% of the roofline; 80% | Hashing is 88% of the time, and takes 13% to 14% longer than building a leaf. |
+| 200/s | 829, 824 | 661, 678 | 1.3, 1.2; 2 | Hashing is 37%, the kernel 14%, and no other function 2.5%. The target leaves 170 µs for two wake-ups with cold caches, which take 420. |
+| One request per connection | 763, 822 | 599, 573 | 1.3, 1.4; 2 | Hashing is 34%, TLS's cryptography 25% and the kernel 12%. Those alone are 420 µs, and the target is 400. |
+
+| attempt | saturated | building | batches | 200/s | new connections |
+|---|---|---|---|---|---|
+| Trees in advance | All of the gain | None by design | The same | The same | The same |
+| The binary reply of `sign-batch` | | | JSON fell from 4.7% to 0.5% of the profile | | |
+| Fat link-time optimization with one codegen unit, beside thin, twice | Without building: 271, 270 against 264, 269 | With 0.5 to 0.6 leaves each: 371, 374 against 388, 375 | | **620, 580 against 665, 636** | **532, 554 against 566, 596** |
+| Two runtime threads on two cores (Zen 3, one run) | 271 against 274 to 282 | | | | 693 against 697, but **2,774/s against 2,327** |
+| Huge pages, by mimalloc's variables (Zen 3, one run; whether it got any was not checked) | | | | 644 against 617 | 690 against 697 |
+| Skipping the pool's search of its flows | Hashing 73.6% against 73.2% | | | | |
+| [Keeping the build's checkpoints](work-per-signature.md) | | 17% in the library, for 137 MiB of secrets per tree | | | |
+
+Fat link-time optimization also saved the replicas 10% to 22% at 200/s and with new connections, and shrank the binary from 49 to 36 MB. Its build took 20 minutes with six jobs on the busy host, so it is a documented option and not the default.
+
+The second runtime thread helps because only the runtime runs handshakes: with one, the signer uses 1.6 of its cores. It was not adopted, since tree building would then compete with it for the second core, and that was not measured.
