@@ -37,6 +37,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Backlog instead of delay](backlog.md): what may shrink a signer's window, and recovery from pauses.
 - [The ledger's apply task](ledger-apply.md).
 - [The leader's two serial threads](ledger-pipeline.md), an idle replica's wake-ups, and reads ahead on an old ledger.
+- [Less work on those threads](serial-threads.md), by hashing once and copying packed requests.
 - [Bounds at ten times the size](bounds.md). Its figures beside floods are **replaced** by the next entry.
 - [A quiet team beside a flood](quiet-teams.md): where its requests waited.
 - [Six replicas, two per region](even-voters.md).

@@ -32,7 +32,7 @@ Whoever then logs in with the leaked secret creates that token again, as was alw
 
 People and admins get no tickets: `admin-token revoke --all` must find every token.
 
-## Measured: no limit, but too slow at one file per login
+## First measured: no limit, but too slow at one file per login
 
 `leafsign bench --rate 12000 --duration 32s --files-per-login N` against `leafsign dev --signers 6`, with the load and all nodes on one 32-core AMD EPYC, built without LTO. Three runs each, on commit 7b81cbf2.
 
@@ -41,5 +41,29 @@ People and admins get no tickets: `admin-token revoke --all` must find every tok
 | 100 | No failed request; p99 42, 43 and 57 ms. These runs do not fill the table. | 222 to 255 MB |
 | 1 | Overloaded in all three runs, and only one gave a report. It had about 440,000 logins in the audit log and 2,876 failed ones. 141,017 of 383,079 requests timed out, and no answer was wrong. | 0.7 to 1.5 GB |
 
-The cause is not known. The runs with N = 100 already use about 20 cores, and the load signs each ID token itself. Two suspects in the service are untested:
+The cause was not known. The runs with N = 100 already use about 20 cores, and the load signs each ID token itself. Two suspects in the service were untested:
 a request that waits longer than its token stays cached needs a resumption, which adds load; and a signer remembers only 65,536 tokens, so the others lose their team's share of its queues.
+
+## One file per login
+
+Reading the login's path found four limits, and all were removed together. So their separate gains are not known.
+
+| limit | change |
+|---|---|
+| Each reply was a job. It waited in the queue of invalid tokens, which declines beyond 256, and each needed the leader's busiest thread twice. | The applier puts the token into the reply. |
+| Each job held a snapshot, so the next login copied a path of every persistent map. | The same; and the tokens are in hash tries. |
+| A signer had about 32 logins in flight. At a round trip of 140 ms that is 230 a second (calculated). | Logins have their own window of about 1,000, which shrinks under a backlog. |
+| A signer with 65,536 known tokens remembered no new one. | It forgets the oldest. |
+
+`leafsign bench --rate 12000 --duration 25s --files-per-login 1 --params h10w2/h15w2 --verifiers 2` against `leafsign dev --signers 6`, on one 32-vCPU AMD EPYC, without LTO. Three alternating runs:
+
+| | 665e609b | after |
+|---|---|---|
+| Failed requests, of 300,000 | 27,853; 49,546; 26,599 | 0; 0; 0 |
+| Failed logins | 8,955; 27,171; 12,340 | 0; 0; 0 |
+| p50, ms | 1,238; 8,430; 6,783 | 28; 19; 18 |
+| p99, ms | 21,561 to 30,655 | 128; 160; 194 |
+| The load's own delay at p99, ms | 5,259 to 13,197 | 50; 116; 174 |
+
+The load shares the machine and causes much of that p99. The leader's replica thread still took 21 s of CPU time in such a run, so the margin is small, and the leader's RSS was 1.1 GB.
+These keys sign more cheaply than the default ones, and no run had delays between regions.

@@ -107,6 +107,26 @@ retry-run --binary leafsign --duration 6
 retry-run --binary leafsign --duration 6 --signature-count 2000 --key-count 30000
 ```
 
+## Coarse filters
+
+At ten years the budget has about 1 bit per binding, so 5 of 64 keys got a filter of 12 bits. With Zipf traffic the others leave 40% of the requests with a read.
+The first 4 bits save 85% of a key's reads, so the budget now grants 4 bits at a time. Calculated, that leaves 30%; arbitrary sizes would leave 27%.
+The cost is more builds. A filter is freed before its replacement is built, so a key whose size changes reads the disk meanwhile.
+
+Also, one false match of a run's filter sent its whole batch through the general lookup, which was 5% to 7% of the leader's applier. An empty read now counts as absent.
+
+One run of each, at the same time on one busy machine and disk, at one year with 10^8 indexed requests and 1.6 bits of budget for each. The second also copies [packed requests](serial-threads.md).
+
+| | before | after |
+|---|---|---|
+| Saturated over 64 keys, bindings/s | 62,000 | 84,000 |
+| Its page reads per binding and replica | 0.38 | 0.27 |
+| One key, first and second row, bindings/s | 187,000; 182,000 | 207,000; 229,000 |
+| MB/s read in those rows | 3; 3 | 19; 7 |
+| MB/s read at 12,000/s, while the filters are first built | 49 | 73 |
+
+Three replicas on one disk need three times those reads, so that row probably measures the disk. `--segment-directory` on a tmpfs now saves the ageing most of its writes and deletions.
+
 ## What is left
 
 - `soak-run` at ten years has finished only its first round, which has no fault. Restart times, unchanged retries and the check of its histories are not measured at that age.
