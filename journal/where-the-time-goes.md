@@ -84,3 +84,8 @@ The first schedule, on a ledger of ten years, failed 408,000 of 3.6 million requ
   The [1,587 failures of an earlier run](release-day.md#separate-machines) also began at second 38.
 - **One load machine lost 3.8 of its 6 cores to steal,** and was behind from the first second. All 7,008 failures were its requests.
 - **The script deleted the aged disk's 57,000 files before it restarted that replica,** which took minutes. The leader's region was cut off meanwhile, so no majority ran for 40 s.
+
+## Questions for the release
+
+The two clusters are needed once more, since the first runs were of earlier code, and no fault schedule has given a valid figure. Does the distant command now get its share in an outage? What are release day's figures with the shorter failover and batch interval?
+The campaign needs only one machine for its command per region. Release day gets two load machines per region, so that steal does not overload one.
