@@ -1,10 +1,16 @@
 //! Batching, admission and fairness.
 
+use std::time::Duration;
+
 use leafsign_protocol::*;
 use leafsign_signer::core::{CallId, Input};
 use leafsign_signer::jobs::SignJob;
 
 use crate::harness::*;
+
+fn take_batch_lens(harness: &mut Harness) -> Vec<usize> {
+    harness.take_batches().iter().map(|batch| batch.requests.len()).collect()
+}
 
 #[test]
 fn sends_requests_at_once_up_to_a_bounded_message_rate() {
@@ -12,17 +18,29 @@ fn sends_requests_at_once_up_to_a_bounded_message_rate() {
     harness.backlog_ms = 10;
     harness.advance_ms(200);
     (0..50).for_each(|call_id| harness.request(1, call_id..call_id + 1));
-    let list_lens = |harness: &mut Harness| {
-        harness.take_batches().iter().map(|batch| batch.requests.len()).collect::<Vec<_>>()
-    };
-    assert_eq!(list_lens(&mut harness), [1; 16]);
+    assert_eq!(take_batch_lens(&mut harness), [1; 16]);
     harness.advance_ms(4);
-    assert_eq!(list_lens(&mut harness), [34]);
+    assert_eq!(take_batch_lens(&mut harness), [34]);
     for call_id in 50..450 {
         harness.request(1, call_id..call_id + 1);
         harness.advance_ms(1);
     }
-    assert_eq!(list_lens(&mut harness), [4; 100]);
+    assert_eq!(take_batch_lens(&mut harness), [4; 100]);
+}
+
+#[test]
+fn sends_one_batch_per_millisecond_after_a_burst_if_the_ledger_has_no_backlog() {
+    let mut harness = Harness::start();
+    harness.advance_ms(200);
+    (0..50).for_each(|call_id| harness.request(1, call_id..call_id + 1));
+    assert_eq!(take_batch_lens(&mut harness), [1; 16]);
+    harness.advance_ms(1);
+    assert_eq!(take_batch_lens(&mut harness), [34]);
+    for call_id in 50..130 {
+        harness.time.monotonic += Duration::from_micros(250);
+        harness.request(1, call_id..call_id + 1);
+    }
+    assert_eq!(take_batch_lens(&mut harness), [4; 20]);
 }
 
 #[test]
@@ -262,17 +280,14 @@ fn paces_the_bytes_of_a_flood_and_lets_a_light_team_pass_them() {
         connection_id: 1,
         calls: (0..1000).map(create_call).collect(),
     });
-    let list_lens = |harness: &mut Harness| {
-        Vec::from_iter(harness.take_batches().iter().map(|batch| batch.requests.len()))
-    };
-    assert_eq!(list_lens(&mut harness), [30; 16]);
+    assert_eq!(take_batch_lens(&mut harness), [30; 16]);
     harness.request(2, 1000..1001);
     assert_eq!(harness.take_batch().requests[0], create_request(2, 1000));
     harness.request(3, 1001..1002);
     harness.advance_ms(7);
-    assert_eq!(list_lens(&mut harness), [0; 0], "the borrowed token is repaid first");
+    assert_eq!(take_batch_lens(&mut harness), [0; 0], "the borrowed token is repaid first");
     harness.advance_ms(5);
-    assert_eq!(list_lens(&mut harness), [31, 30]);
+    assert_eq!(take_batch_lens(&mut harness), [31, 30]);
 }
 
 #[test]
