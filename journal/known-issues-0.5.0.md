@@ -44,6 +44,12 @@ It still refuses a replica that has a placeholder where the backup had a record,
 | The status of empty replicas advised the deletion of `signer.state` | An empty log counted as one that needs a migration. |
 | A disk of a later generation sealed the ledger, with the advice for lost heads | The seal is intended. The status now names the generation first, and the runbook has the return to it. The old advice was seen on real processes, but the final test was not run without the fix. |
 
+## Two answers with `replayed` false
+
+A batch held one request twice, its signer was paused for 5 s, and both answers said that they were new. They had one leaf and the same bytes.
+A signer removes abandoned requests before it resends a batch, so an answer to the first copy has other indexes, and both duplicates got the first equal result.
+Each result now answers one request. A cursor would also fix it, but would depend on the order of the results.
+
 ## Left
 
 - **A lost machine blocks a move.** Removing a replica while heads are transferred combines two protocols, and no model covers that. It has a `known_issue_*` test.
@@ -51,3 +57,5 @@ It still refuses a replica that has a placeholder where the backup had a record,
 - **Two entries were trade-offs,** and are now limits with a passing test: the whole copy of a lagging replica, and the damage that a background restore does not see. The first test covers only the lag, not `damaged-*` files or old records.
 - **Seed 700000321 with `--partial-copies` failed the check of progress** on 665e609b. Two disks were erased, and the only full copy was then reverted, so no disk had some records. The manual's remedy for that is a restore,
   which `rollback_of_the_only_full_copy_needs_a_restore` follows. The simulator expects no operator there, and that check is unchanged, so other seeds can fail in the same way.
+  The reverted archive ended at byte 33,665, the partial copies had started at 36,864, and neither supplied the bytes in between. It is a limit of partial copies, and is listed as one.
+  On 3eddf04c the seed passes, only because its run differs and erases no disk.
