@@ -62,6 +62,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [A request index whose cost does not grow with age](request-partitions.md).
 - [Compact records, packed requests and the applier](compact-records.md).
 - [Periodic work that grew with the history or the keys](periodic-work.md).
+- [An hour at ten years, and the ageing against a real fill](ten-year-soak.md).
+- [A quiet team beside 100,000 keys, or beside cold retries](many-keys.md).
 - [Resuming a catch-up](catch-up-resumption.md).
 - [Voting before the history has arrived](partial-copies.md): partial copies, and restores in the background.
 - [Leaf hashes outside the archive](leaf-hashes.md), deleted with their spent tree.

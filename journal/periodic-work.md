@@ -31,7 +31,7 @@ Every generation needs the first page, so its loss must not cost them all. The n
 
 ## What still grows
 
-- Each raise of a ceiling merges and encodes the stores' whole record on the leader's replica thread. Beside 99,990 keys a quiet team's p99 was 39 ms instead of 8 (one run, dev build, busy machine); that this record was the cause is a guess.
+- Each raise of a ceiling merges and encodes the stores' whole record on the leader's replica thread. Beside 99,990 keys a quiet team's p99 was 39 ms instead of 8 (one run, dev build, busy machine); that this record was the cause is a guess. [It is now done elsewhere](many-keys.md).
 - A start lists the data directory several times, and each run of a backup in a directory lists that twice.
 - A backup's run copies its list of pieces in memory (5 MB at 5 TB), and decodes the state once.
 - `/metrics` and the status visit every key.

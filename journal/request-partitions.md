@@ -129,7 +129,7 @@ Three replicas on one disk need three times those reads, so that row probably me
 
 ## What is left
 
-- `soak-run` at ten years has finished only its first round, which has no fault. Restart times, unchanged retries and the check of its histories are not measured at that age.
+[An hour at ten years](ten-year-soak.md) has the later measurements.
+
 - A full run keeps its filters on disk, so the index grows from about 26 to 29 bytes per binding.
 - A start rebuilds a missing run, or one with a damaged footer, by itself. If one of its records is damaged too, it still discards all later runs, which at that age takes days.
-- `age-ledger` has not been compared with a real fill. `aged-run --real` does that, but its one run of 45 million bindings ended at the stand-ins' limit of logins. A real fill reaches its first partition only at 32 GiB per replica.
