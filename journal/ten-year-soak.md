@@ -34,7 +34,7 @@ The first five figures are medians of the rounds.
 - **The latency has no trend, but it measures the machine.** The whole hour's p99 was 2.4 s, and so was the generator's own delay. Rounds 51 and 52, at a load of 54, had a p99 of 18 and 21 ms. The CPU time per signature was higher in the rounds with a low load, probably since batches were smaller and the leaf checks ran.
 - **The memory is not flat: it grows by 2.5 MB a minute on a replica, and 1.5 on a signer.** That fits the filters of the new requests (2.3 bytes each, 100 MB in all) and the signer's cache of trees (103 MB with the subtrees). Both have a limit, but the hour reaches neither, so it does not exclude a small leak.
 - An empty replica voted after 1.3 to 8.5 s, and a killed leader after 3.2 to 7.7 s. Both include the polling of the status.
-- **Signing stopped for 1.3 s in round 47, and for 1.6 s in round 50,** when the leader failed. Through round 51, the other 15 faults of a leader stopped it for 0.1 to 0.7 s. In round 50 the leader was the source of the partial copy's index, which is replaced only after 1.5 s of failures; that is probably the cause.
+- **Signing stopped for 1.3 s in round 47, and for 1.6 s in round 50,** when the leader failed. Through round 51, the other 15 faults of a leader stopped it for at most 0.7 s. In round 50 the leader was the source of the partial copy's index, which is replaced only after 1.5 s of failures; that is probably the cause.
 - The files of leaf hashes grew to 1.4 GB per replica. The thread that checks them has the lowest priority: in the first 33 minutes it ran for 295 s on one replica, and waited for 1,851. A leader without idle cores keeps 33 bytes per signature until it has some.
 
 ## The other targets
