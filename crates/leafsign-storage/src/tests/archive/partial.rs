@@ -217,6 +217,43 @@ fn forgets_the_copy_when_it_is_emptied() {
     }
 }
 
+/// A follower applies an entry only after these lookups, so their bytes limit the rate that it can apply.
+#[test]
+#[should_panic(expected = "known issue: a partial copy fetches an index page per new request")]
+fn known_issue_looks_up_new_requests_without_fetching_a_page_for_each() {
+    const REQUEST_COUNT: u64 = 32;
+    /// At 12,000 requests per second, this is about 50 Mbit/s.
+    const MAX_LEN_PER_REQUEST: u64 = 512;
+    let mut source = Replica::create_empty(1);
+    // As in an old ledger, the partitions then have more pages than a batch has requests.
+    source.options.index.max_partition_entry_count = 8;
+    source.restart().unwrap();
+    source.append_bindings(0..COUNT);
+    source.restart().unwrap();
+    let mut replica = Replica::create_partial(&source);
+    let mut measure_fetched_len = |indexes: std::ops::Range<u64>| {
+        // Each of these numbers has its own request ID, and they alternate between the keys.
+        let (numbers, mut fetched_len) = (indexes.clone().map(|index| COUNT + 6 * index), 0);
+        for _ in 0..MAX_ROUND_COUNT {
+            let are_unbound = prepare_numbers(&mut replica.archive, numbers.clone(), false);
+            replica.archive.review_filters([]).unwrap();
+            if are_unbound {
+                return fetched_len;
+            }
+            fetched_len += replica.fetch_from(&source, DEMANDS_ONLY).unwrap() as u64;
+        }
+        panic!("the lookups of the requests {indexes:?} do not finish");
+    };
+    // The first batch adopts the index, and makes every key eligible for filters. They all fit in memory.
+    measure_fetched_len(0..REQUEST_COUNT);
+    let len_per_request = measure_fetched_len(REQUEST_COUNT..2 * REQUEST_COUNT) / REQUEST_COUNT;
+    assert!(
+        len_per_request <= MAX_LEN_PER_REQUEST,
+        "known issue: a partial copy fetches an index page per new request: {len_per_request} bytes \
+         per request, expected at most {MAX_LEN_PER_REQUEST}"
+    );
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(24))]
 
