@@ -34,6 +34,7 @@ use crate::{ReplicaConfig, ReplicaError};
 const FILTER_REVIEW_PERIOD_US: u64 = 5 * MICROS_PER_SECOND;
 
 #[derive(Debug)]
+#[cfg_attr(feature = "simulation", derive(Clone))]
 pub enum ApplyTask {
     Apply(Vec<Entry>),
     /// Looks up the request ID of each item that is not refused.
@@ -73,6 +74,7 @@ pub enum ApplyTask {
 
 /// A request that starts with a lookup in the applied state, and ends as one job.
 #[derive(Debug)]
+#[cfg_attr(feature = "simulation", derive(Clone))]
 pub enum Read {
     Tree { to: ConnectionId, tree_id: TreeId, access: TreeAccess },
     Leaves { to: ConnectionId, tree_id: TreeId, subtrees: Range<u32>, can_compute: bool },
@@ -94,6 +96,22 @@ pub enum Read {
 pub enum ApplyOutput {
     Completion(Box<Completion>),
     Job(Job),
+}
+
+/// The tasks that wait for a fetch or a repair, as a simulator's memory snapshot holds them.
+#[cfg(feature = "simulation")]
+#[derive(Clone)]
+pub struct BlockedTasks {
+    tasks: VecDeque<ApplyTask>,
+    marks: Vec<Mark>,
+    awaits_fetch: bool,
+}
+
+#[cfg(feature = "simulation")]
+impl BlockedTasks {
+    pub fn has_entries(&self) -> bool {
+        self.tasks.iter().any(|task| matches!(task, ApplyTask::Apply(_)))
+    }
 }
 
 pub struct Applier {
@@ -190,6 +208,20 @@ impl Applier {
     #[cfg(feature = "simulation")]
     pub fn get_archive(&self) -> &Archive {
         &self.archive
+    }
+
+    /// Lets a simulator take a memory snapshot.
+    #[cfg(feature = "simulation")]
+    pub fn copy_blocked_tasks(&self) -> BlockedTasks {
+        let (tasks, marks) = (self.blocked_tasks.clone(), self.blocked_marks.clone());
+        BlockedTasks { tasks, marks, awaits_fetch: self.awaits_fetch }
+    }
+
+    /// Lets a simulator resume a memory snapshot.
+    #[cfg(feature = "simulation")]
+    pub fn adopt_blocked_tasks(&mut self, blocked: BlockedTasks) {
+        let BlockedTasks { tasks, marks, awaits_fetch } = blocked;
+        (self.blocked_tasks, self.blocked_marks, self.awaits_fetch) = (tasks, marks, awaits_fetch);
     }
 
     pub fn get_summary(&self) -> AppliedSummary {

@@ -23,6 +23,7 @@ const UNUSABLE_SLICE_COST: u64 = 16;
 const MAX_REVIEWED_SLICE_COUNT: usize = 8;
 
 #[derive(Debug)]
+#[cfg_attr(feature = "simulation", derive(Clone))]
 pub enum LeafTask {
     /// Computes the next slices from `cursor` on that are unchecked in `unchecked` too.
     Check { cursor: (KeyIndex, u32), unchecked: LeafHashes, postponed: BTreeSet<SliceId> },

@@ -41,6 +41,8 @@ use std::sync::Arc;
 
 use leafsign_protocol::Mark;
 
+#[cfg(feature = "simulation")]
+pub use self::applier::BlockedTasks;
 pub use self::applier::{Applier, ApplyOutput, ApplyTask, Read};
 pub use self::apply_queue::ApplyQueue;
 pub use self::built_nodes::BuiltNodes;

@@ -39,6 +39,12 @@ impl World {
         });
     }
 
+    /// Returns whether the applier of `slot` holds entries that wait for a fetch or a repair.
+    pub fn has_blocked_entries(&self, slot: Slot) -> bool {
+        let process = self.replicas[&NodeId::Replica(slot)].process.as_ref();
+        process.is_some_and(|it| it.workers.applier.copy_blocked_tasks().has_entries())
+    }
+
     pub(super) fn erase_disk(&mut self, node: NodeId) {
         self.stop_node(node, Stop::Kill, 0);
         match node {

@@ -8,8 +8,8 @@ use leafsign_ledger::disk::CopyProgress;
 use leafsign_ledger::state::LedgerState;
 use leafsign_ledger::storage::{Archive, FileSystem, RaftLog};
 use leafsign_ledger::work::{
-    Applier, ApplyOutput, ApplyQueue, ApplyTask, Completion, Job, JobQueueKind, LogTask, LogWriter,
-    Task,
+    Applier, ApplyOutput, ApplyQueue, ApplyTask, BlockedTasks, Completion, Job, JobQueueKind,
+    LogTask, LogWriter, Task,
 };
 use leafsign_ledger::{ReplicaConfig, ReplicaError};
 use leafsign_protocol::{Mark, MessageDigest, encode};
@@ -61,6 +61,8 @@ pub struct WorkersImage {
     /// The archive's length with the records of an unfinished catch-up.
     copied_len: u64,
     copy: Option<CopyProgress>,
+    /// The replica has dispatched their entries, and does not dispatch them again.
+    blocked_tasks: BlockedTasks,
 }
 
 impl Workers {
@@ -109,10 +111,11 @@ impl Workers {
         let parts = (log_files, (image.state, archive, image.install_count));
         let mut workers = Self::new(config, disk, parts, rng, max_delay_ms)?;
         workers.applier.adopt_copy(image.copy, image.archive_len);
+        workers.applier.adopt_blocked_tasks(image.blocked_tasks);
         Ok(workers)
     }
 
-    /// Runs every queued task first, since a task cannot be copied. Returns `None` after a failure.
+    /// Runs every queued task first, since a job cannot be copied. Returns `None` after a failure.
     pub fn take_image(
         &mut self,
         now_ms: u64,
@@ -127,6 +130,7 @@ impl Workers {
             install_count: summary.install_count,
             copied_len: self.applier.get_archive().len(),
             copy: summary.copy,
+            blocked_tasks: self.applier.copy_blocked_tasks(),
         })
     }
 

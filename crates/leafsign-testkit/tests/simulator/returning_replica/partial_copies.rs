@@ -150,6 +150,24 @@ fn retry_without_a_source(world: &mut World) -> Outcome {
 }
 
 #[test]
+fn resumes_a_memory_snapshot_with_entries_that_await_a_fetch() {
+    assert_passes(&create_partial_settings(), |world| {
+        let requests = sign_old_requests(world)?;
+        let slot = rank_slots(world)[2];
+        let nodes = vec![NodeId::Replica(slot)];
+        world.inject_fault(Fault::EraseDisks(nodes.clone()));
+        world.start_workload();
+        assert!(world.run_until(TIMEOUT_MS, |world| world.has_blocked_entries(slot))?);
+        world.inject_fault(Fault::TakeSnapshot);
+        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 0 });
+        assert!(world.run_until(TIMEOUT_MS, |world| is_partial_voter(world, slot))?);
+        world.run_for(2000)?;
+        assert_serves(world, &requests)?;
+        finish_copy(world)
+    });
+}
+
+#[test]
 fn catches_a_missing_page_that_counts_as_unbound() {
     let settings = create_partial_settings();
     assert_caught(
