@@ -4,7 +4,7 @@
 
 use leafsign_ledger::reservations::ObjectName;
 use leafsign_protocol::mutants::Mutant;
-use leafsign_protocol::operator::{OperatorRequest, RestoreRequest, StoresAssertion};
+use leafsign_protocol::operator::{OperatorRequest, RestoreRequest, StoreState, StoresAssertion};
 use leafsign_protocol::{Appended, ErrorCode};
 use leafsign_testkit::simulator::{
     Answer, CopySource, Cut, Fault, MAIN_KEY, NodeId, Property, SecondCluster, Settings, World,
@@ -402,6 +402,30 @@ fn refuses_records_whose_ceilings_are_below_those_of_the_data() {
         replace_disks(world, 0, 1)?;
         assert_refused(restore_on_intact_stores(world)?, "--generation");
         start_generation_and_sign(world)
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a refill hides the loss of most records")]
+fn known_issue_refuses_a_refill_right_after_the_loss_of_most_records() {
+    assert_passes(&create_settings(), |world| {
+        sign(world, MAIN_KEY)?;
+        world.delete_object(NodeId::Store(0), ObjectName::Record);
+        world.run_for(3000)?;
+        // The request arrives before the leader reads this record again.
+        world.delete_object(NodeId::Store(1), ObjectName::Record);
+        let first_reply = world.call_coordinator(create_refill_request(false))?.1;
+        let shows_empty_store = (world.list_statuses().flat_map(|status| &status.stores))
+            .any(|store| store.state == StoreState::Empty);
+        assert_refused(world.call_coordinator(create_refill_request(false))?.1, "--generation");
+        world.inject_fault(Fault::EraseDisks(world.list_stores()));
+        kill(world, world.list_nodes(), 100);
+        wait_for_seal(world)?;
+        start_generation(world)?;
+        sign(world, MAIN_KEY)?;
+        assert!(shows_empty_store, "known issue: a refill hides the loss of most records");
+        assert_refused(first_reply, "--generation");
+        Ok(())
     });
 }
 
