@@ -89,3 +89,91 @@ The first schedule, on a ledger of ten years, failed 408,000 of 3.6 million requ
 
 The two clusters are needed once more, since the first runs were of earlier code, and no fault schedule has given a valid figure. Does the distant command now get its share in an outage? What are release day's figures with the shorter failover and batch interval?
 The campaign needs only one machine for its command per region. Release day gets two load machines per region, so that steal does not overload one.
+
+## The campaign, second run
+
+The code shortly before f41f832f, with the same signing path except for 3eddf04c. It had 30 machines and the same faults, in one run. **These machines had no AVX-512,** so the two runs do not compare.
+A script stopped the run after 370 s, with 38.6 million lines written. West and europe had finished at 346 s. Central had 1.4 million lines left, which is 39 s at its rate.
+
+| | figure |
+|---|---|
+| The limit, from 175 µs per leaf, which [this kind of CPU](signer-roofline.md) takes | about 220 s |
+| Half and 90% of all lines | 186 and 330 s |
+| Lines per second: all regions; without central | 120,000; 76,000 |
+| Signers | 94% to 96% busy, at 247 to 281 µs per signature |
+| Commands | 6.1 to 6.6 of 8 cores computing, and 0.8 idle; central's lost 0.5 to steal |
+| Central's and west's command during the outage | 13,000 and 26,000 lines a second, against 6,000 and 37,000 before the fix |
+| The median second's p99 of release day: alone; before the outage; after it | 101, 94, 107 ms; 120, 115, 131 ms; 137, 125, 148 ms |
+
+All leaves were distinct, none was skipped, and none of release day's 4.4 million requests failed. Central was last because its machines were the slowest, and because of the outage.
+
+**What stands in the way.** The signers are saturated, and at least 60% of their time is hashing (83% with AVX-512). The commands need another half of that hashing to verify. Only more or faster cores raise the rate much.
+The tail could shrink if a command that has not finished used other regions' idle signers, but its own 8 cores would then limit it.
+
+## Release day on the release
+
+f41f832f, 21 machines with AVX-512, and replicas of 6 cores. Six clusters ran on the same machines, and took the load in turn: three rounds of 9 s each. No request failed, and no promise was violated.
+The old ledger is synthetic: 4.5 x 10^10 bindings of 8 keys, of which 2 x 10^8 are indexed, with `max_filter_len` scaled alike, 9,992 further small keys and 3,000 teams. Its index was in the page cache.
+
+| ms in each round | p50: central | west | europe | p99: central | west | europe |
+|---|---|---|---|---|---|---|
+| 780e8d3 | 101, 92, 89 | 95, 94, 90 | 108, 108, 105 | 142, 115, 104 | 124, 177, 110 | 133, 142, 374 |
+| The release | 98, 97, 97 | 92, 96, 94 | 108, 105, 111 | 156, 143, 157 | 117, 135, 125 | 131, 148, 141 |
+| At ten years | 90, 95, 93 | 92, 95, 91 | 102, 102, 104 | 112, 187, 114 | 117, 146, 114 | 123, 133, 128 |
+| Six replicas | 98, 104, 98 | 99, 133, 96 | 114, 106, 116 | 139, 123, 137 | 152, 181, 128 | 158, 126, 176 |
+| 780e8d3 with MinIO | 144, 142, 122 | 144, 139, 122 | 172, 150, 137 | 198, 198, 140 | 195, 171, 144 | 242, 188, 172 |
+| The release with MinIO | 136, 140, 129 | 129, 142, 129 | 158, 152, 137 | 197, 177, 155 | 178, 192, 157 | 198, 194, 164 |
+
+**The release is no faster than 780e8d3 here, and its p99 in central was worse in all three rounds.** The shorter batch interval saved 2 ms in the signer (2.6 to 0.6 ms), but the leader's machine lost more than that.
+It had 1.7 idle cores of 6, against 2.5 with 780e8d3, and its threads waited twice as long for a core. The difference is the thread that checks leaf hashes, which took 0.8 cores.
+
+Wrong guess: that thread's `nice` value keeps wake-ups away from its core, and `SCHED_IDLE` would not. Three alternating runs gave medians of 98, 95 and 101 ms with it, and 94, 99 and 91 without.
+Not tried: pausing the checks under load, and a leader with more cores.
+
+| the third round in central, ms | mean | slowest 1% |
+|---|---|---|
+| In the signer's next batch | 0.6 | 4.5 |
+| Signer to leader and back, with the queues at both ends | 6.8 | |
+| Proposal and lookup | 1.2 | 8 |
+| The leader's log | 4.3 | 20 |
+| The leader's head | 7.0 | 30 with the log |
+| The distance, and the follower's head | 70.5 | 110 with the two rows above |
+| Applying | 1.6 | |
+| Signing and verifying | 1.8 | 12 |
+
+Later runs on the same machines had more steal, and medians of 91 to 134 ms at 0.1% loss. So these single runs cannot show a difference of 20 ms. None failed a request. The ranges cover the six load machines.
+
+| | p50 | p99 |
+|---|---|---|
+| 1% loss, two runs | 101 to 140 | 122 to 311 |
+| 1% loss with MinIO, two runs | 144 to 204 | 173 to 253 |
+| 5% loss | 105 to 110 | 181 to 312 |
+| 5% loss with MinIO | 147 to 204 | 233 to 682 |
+| One new key without trees in advance, at 0.1% | 101 to 136 | 119 to 208 |
+
+## Faults on the release
+
+The leader's region was cut off for 7 s, three times per release, in turn. No request failed.
+
+| the slowest request, ms | west | europe |
+|---|---|---|
+| 780e8d3 | 523, 447, 3,168 | 389, 1,003, 4,135 |
+| The release | 471, 444, 539 | 412, 440, 745 |
+
+The lost region's own clients waited up to 4.7 s with both. Their plain clients time out twice at 500 ms before they leave the region, so their p99 is 1.4 s throughout an outage.
+
+The whole schedule ran once per row. Its steps followed the clock, and did not wait until all replicas voted. Every signature was looked up in the ledger, and no promise was violated.
+
+| | failed requests of 3.6 million | p99 in west and europe | slowest when the leader loses power | when its region is cut off, in west and europe |
+|---|---|---|---|---|
+| Six replicas | 0 | 209 to 214 ms, and 971 on one load machine | 414 ms | 467, 401 ms |
+| Three replicas at ten years | **348,851** | 21 s | 758 ms | **no signature for 41 s** |
+
+That load machine lost 3.3 of 5 cores to steal for ten seconds, and had a request of 10.7 s then. Otherwise the slowest request in west and europe took 717 ms, during the rolling restart.
+
+**The second row is a bug of the service.** No request failed in its first 198 s. The replica that had lost its disk 58 s earlier was a partial copy, and [could not keep up](partial-copies.md) with 12,000 requests a second across 80 ms.
+So the cut left no majority. It fell behind in the same way in a second run with default settings. The rolling restart then failed further requests, for the same reason, and latency had not recovered at the end.
+No run on one machine had shown it, since a fetch on loopback costs nothing.
+
+**What stands in the way.** A steady request waits for the distance, and for an `fsync` and two writes of heads in turn. [Writing the heads in parallel](request-steps.md) would gain about 2 ms, and give up a safety rule.
+The rest of the gap is these hosts: a round trip of 2 to 5 ms inside a region, and steal. A failover's floor is [379 ms](failover-tail.md#where-the-time-goes) with this network and timeout.
