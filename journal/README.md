@@ -151,6 +151,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Capacity](capacity.md): the limits of 60 signers, one by one.
 - [Measuring the ledger alone](ledger-throughput.md).
 - [Figures of release 0.3.0](release-0.3.0.md), against 0.2.0 with each store.
+- [Release 0.5.0: the check of every promise](release-0.5.0-promises.md), its runs and its four failures.
 - [Release 0.4.0](release-0.4.0.md): the last checks, and their failures.
 - [Figures of release 0.2.0](release-0.2.0.md). **Replaced** by those of [0.3.0](release-0.3.0.md).
 - [Figures of release 0.1.0](release-0.1.0.md). **Replaced** by those of [0.2.0](release-0.2.0.md).
