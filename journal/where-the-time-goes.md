@@ -167,11 +167,12 @@ The whole schedule ran once per row. Its steps followed the clock, and did not w
 | | failed requests of 3.6 million | p99 in west and europe | slowest when the leader loses power | when its region is cut off, in west and europe |
 |---|---|---|---|---|
 | Six replicas | 0 | 209 to 214 ms, and 971 on one load machine | 414 ms | 467, 401 ms |
+| Three replicas with MinIO | 0 | 365 to 392 ms | 1,589 ms | 3,215, 843 ms |
 | Three replicas at ten years | **348,851** | 21 s | 758 ms | **no signature for 41 s** |
 
-That load machine lost 3.3 of 5 cores to steal for ten seconds, and had a request of 10.7 s then. Otherwise the slowest request in west and europe took 717 ms, during the rolling restart.
+With six replicas, that load machine lost 3.3 of 5 cores to steal for ten seconds, and had a request of 10.7 s then. Otherwise the slowest request in west and europe took 717 ms, during the rolling restart.
 
-**The second row is a bug of the service.** No request failed in its first 198 s. The replica that had lost its disk 58 s earlier was a partial copy, and [could not keep up](partial-copies.md) with 12,000 requests a second across 80 ms.
+**The last row is a bug of the service.** No request failed in its first 198 s. The replica that had lost its disk 58 s earlier was a partial copy, and [could not keep up](partial-copies.md) with 12,000 requests a second across 80 ms.
 So the cut left no majority. It fell behind in the same way in a second run with default settings. The rolling restart then failed further requests, for the same reason, and latency had not recovered at the end.
 No run on one machine had shown it, since a fetch on loopback costs nothing.
 
