@@ -126,6 +126,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Approvals, logins and the key's rotation on real processes](access-test.md).
 - [Joint changes of the stores on real processes](store-changes-check.md), with a review of changed checks.
 - [The last fixes of release 0.5.0 on real processes](last-fixes-check.md), with four repaired checks.
+- [The last changes of 0.5.0, and the reproductions of 0.3.0's bugs](release-0.5.0-repro.md), on real processes.
 - [Leaf hashes on real processes](leaf-hashes-check.md), and overload from curl and Node.
 - [Model checking heads](heads-model.md).
 - [Model checking the ledger's protocols](model.md). Four of its seven models are **replaced** by [those of heads](heads-model.md).
