@@ -139,6 +139,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Independent check of the promises](independent-check.md).
 - [Review of the heads' implementation](heads-review.md).
 - [Review of the code's design](code-review.md).
+- [Review of the operators' manual on running clusters](manual-review.md).
 - [Review of the structure](structure-review.md): cycles, components, names and assertions.
 - [Review of the checks that changed with the fixes](changed-checks.md).
 - [Review of the checks that changed for 0.5.0](changed-checks-0.5.0.md), with a test of marks, clocks and store identities.
