@@ -120,3 +120,28 @@ Commit 4c53bedb restores that check. No test failed between the two commits, so 
 By reading, the second fix has a cost. A replica reads the configured stores again only while a majority of its known replicas answers. If the records list replicas that never answer, and the stores are then emptied, it needs a restart.
 
 No simulator test has an operator empty one disk of two replicas that disagree. That rescue would end the last row's failures, and check the manual's remedy.
+
+## The seeds from 800000000
+
+These ran on commit f41f832f, the release's frozen code, in blocks of 1,000 with one flag each. **Of 54,000, nine failed:** two by one product bug, which is open, five by two stated limits, and two by errors of the simulator.
+None reused a leaf or gave a wrong answer. One failed an assertion, and eight the check of progress. No check was changed.
+
+| flags | seeds | failures |
+|---|---|---|
+| none | 17,000 | 0 |
+| `--all-layouts` | 21,000 | 1 |
+| `--member-changes` | 6,000 | 5 |
+| `--approvals` | 5,000 | 0 |
+| `--partial-copies` | 5,000 | 3 |
+
+| seeds | cause | change | test |
+|---|---|---|---|
+| 800023115 (`--member-changes`), 800027758 (`--all-layouts`) | **Product.** A generation had not filled one store, and another was then emptied. A refill checked its majority against the leader's last reads, which still showed that record. It enrolled both stores, and logged a joint membership that the previous set can never accept. No store showed as empty any more, so the operator saw no reason for a generation. | None; it is a [known issue](../docs/reference/known-issues.md#a-refill-can-hide-the-loss-of-most-stores). The enrolment should repeat the check on its own reads, before it writes. | `known_issue_refuses_a_refill_right_after_the_loss_of_most_records` |
+| 800018344, 800038925 (`--partial-copies`) | **Limit.** Both full copies were erased or rolled back while the third replica was a partial copy. In the first seed a restore kept that copy, and all three replicas ended as partial copies. In the second, the restore waited for that copy's entries. | None. The simulated operator does not know [the remedy](../docs/operating/partial-copies.md#if-no-full-copy-is-left), so such seeds still fail. | `rollback_of_the_only_full_copy_needs_a_restore` |
+| 800043908, 800053480, 800053864 (`--member-changes`) | **Limit.** The operator removed replicas down to two in a run with altered memory, as in seed 650000598. [Two replicas that disagree](../docs/internals/safety/limits.md) both stop. The last removal started within 350 ms of another one's end, or of a change of leader. Why the operator's minimum of three did not prevent it is still unknown. | None | None |
+| 800008824 (`--partial-copies`) | **Simulator.** A partial copy panicked with "entries must be applied in order". The simulated memory snapshot omitted the applier's entries that waited for a fetch, which a real snapshot holds. The resumed replica never dispatched them again. By reading, 665e609b's simulator omits them too. | The snapshot holds the blocked tasks. The code of a release build is unchanged. | `resumes_a_memory_snapshot_with_entries_that_await_a_fetch` |
+| 800003812 (`--member-changes`) | **Simulator.** With ledger-6 and ledger-7 left, ledger-7 reported a seal during a partition. Its process had run since the start, with a configuration of the first four replicas and itself, in which ledger-6 counts as removed. So it was a majority of the replicas that a generation would have. | None. An added replica should start with the present configuration. | None |
+
+Without the snapshot's fix, its test fails with the same assertion. Seed 800008824 passes with the fix, but its schedule differs from the first resumed snapshot with blocked tasks on, so that shows little.
+
+With the check disabled for one replay of 800003812, the seal ended after 1.2 s by an ordinary election, and the seed passed. By reading, a real replica reports such a seal too, if its file already omits replicas whose removal is not logged.
