@@ -152,7 +152,8 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [Capacity](capacity.md): the limits of 60 signers, one by one.
 - [Measuring the ledger alone](ledger-throughput.md).
-- [Figures of release 0.3.0](release-0.3.0.md), against 0.2.0 with each store.
+- [Figures of release 0.5.0 on one machine](release-0.5.0.md), against 0.4.0 and the baseline.
+- [Figures of release 0.3.0](release-0.3.0.md), against 0.2.0 with each store. **Replaced** by those of [0.5.0](release-0.5.0.md).
 - [Release 0.5.0: the check of every promise](release-0.5.0-promises.md), its runs and its four failures.
 - [Release 0.4.0](release-0.4.0.md): the last checks, and their failures.
 - [Figures of release 0.2.0](release-0.2.0.md). **Replaced** by those of [0.3.0](release-0.3.0.md).

@@ -1,5 +1,7 @@
 # The baseline, and what has changed since
 
+[The latest comparison](release-0.5.0.md#a-whole-cluster-at-12000s) is that of release 0.5.0.
+
 The baseline is b27ba6c (tag `baseline`). It is compared with ef28429, on an otherwise idle 32-vCPU AMD EPYC VM (CPU family 25, no AVX-512),
 in three alternating runs on 2027-01-07. `scripts/dev-load` and the signer benchmark are newer than the baseline, so they were copied to it
 (the benchmark as of 0a74494); its product code was not changed.

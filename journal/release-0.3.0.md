@@ -1,6 +1,6 @@
 # Figures of release 0.3.0, against 0.2.0
 
-[Performance](../docs/reference/performance.md) has the method and the current figures. This entry has each run, on 6e4812f unless stated. Triples are milliseconds in central, west and europe.
+[The last section](#what-the-manual-said) has the method. This entry has each run, on 6e4812f unless stated. Triples are milliseconds in central, west and europe.
 Each region also has a store of 2 cores and four load machines of 8. Release 0.2.0 cannot use PostgreSQL, so it has an S3 mock that answers at once.
 `bench check --ledger` found no violation in any run of 6e4812f, and no request failed unless stated.
 
@@ -94,3 +94,67 @@ The cause was not traced. Signers now build further ahead, which a short run pay
 | p50 in ms | 29.3, 16.1, 14.1 | 12.1, 8.9, 7.6 | 11.1, 8.8, 6.7 |
 | p99 in ms | 91, 49, 33 | 32, 25, 19 | 25, 21, 18 |
 | The signers' CPU seconds | 120 to 124 | 85 to 87 | 144 to 146 |
+
+## What the manual said
+
+### Three regions
+
+60 signers of 2 cores, three replicas of 8 and a PostgreSQL server per region, each on its own machine with AVX-512. Round trips are 65, 80 and 140 ms, with packets of 1,500 bytes.
+The network's tunnels use the machines' cores, and busier hosts have added 20 ms or more.
+[`leafsign bench`](../docs/internals/load-testing.md#several-load-machines) offers 12,000/s on 32 keys for 9 s, and checks every history against the ledger. No request failed, and no promise was violated.
+
+| With 0.1% loss, unless stated | Runs | p99 in ms: central | west | europe |
+|---|---|---|---|---|
+| Kept connections | 3 | 87 to 89 | 88 to 91 | 105 to 124 |
+| The bare round trips in those runs | 3 | 76 to 78 | 77 to 78 | 91 to 95 |
+| One request per connection | 1 | 96 | 94 | 118 |
+| 1% loss | 1 | 91 | 91 | 103 |
+| 5% loss | 1 | 103 | 157 | 188 |
+| MinIO, worst of 8 seconds | 1 | 161 | 173 | 182 |
+| S3 Standard's service times, likewise¹ | 1 | 252 | 291 | 299 |
+
+The target, 10 ms above the bare round trips, is **missed** by up to 4 ms, and once by 23.
+
+#### Faults
+
+The [`schedule`](../docs/internals/testing.md#fault-runs) takes 300 s, with real power loss. In one run its p99 was **260**, 168 and 167 ms, against a target of 250.
+The other rows are runs of 44 s. A silent region's own clients, who must call another, waited up to 889 ms with PostgreSQL.
+
+| Slowest request in ms; target 450 | The leader goes silent: central, west, europe | While its region is silent: west, europe |
+|---|---|---|
+| 3 replicas | 424, 430, 354 | **614, 594** |
+| 5 replicas | 299, 262, 367 | **463**, 395 |
+| MinIO | **512, 489**, 418 | **489**, 426 |
+| S3 Standard's times¹ | **791, 639, 569** | **999, 598** |
+
+¹ A mock, with large packets and no loss, on a build shortly before the release.
+
+#### Capacity
+
+These runs use [a mix of 1,000 keys](capacity.md), large packets and no loss.
+
+- Plain HTTP clients: 120,000/s held in three runs, with a p99 of 137 to 213 ms. The target, 40 ms above that of 12,000/s, is **missed**.
+- The library's clients, offered 250,000/s in one run, got 194,000 to 228,000/s from saturated signers, with a p99 of 9 s. The target of 250,000/s is **missed**.
+- Clients without a retry budget **collapsed** the cluster at 300,000/s.¹
+
+### One machine
+
+32 vCPUs without AVX-512, otherwise idle; three runs.
+
+| Command | Result |
+|---|---|
+| `scripts/dev-load --rate 12000 --duration 10`, with AVX-512 | p50 14 to 29 ms, p99 33 to 91 ms |
+| `isolation-run --binary target/release/leafsign --duration 5` | A quiet team's p99 is 4 ms, and 4 to 5 ms at ten times the size. Beside one flood it is 6 to 20 ms, and **up to 51 ms** while 200 teams list keys ([all rows](quiet-teams.md#result)). |
+| `TMPDIR=/dev/shm scripts/time-commands target/release/leafsign`, medians | 10,000 files: `verify` 0.22 s. 1 GiB: `sign` 3.4 to 3.7 s, which is three passes in turn; with `--prehash` 0.74 s. |
+
+`taskset -c 0-7 python3 scripts/cold_paths.py target/release/leafsign` timed seven rounds on a build before the release:
+
+| | Median (slowest) |
+|---|---|
+| `key create` | 1.9 s (2.2) |
+| A new signer's first signature | 0.12 s (0.17) |
+| A signature on a key in use; on a cold key | 3.1 ms (3.2); 4.4 ms (5.2) |
+| Signing resumes after a majority restarts | 0.42 s (0.56) |
+| After every process restarts, with `recover --nothing-lost` | 3.6 s (3.6) |
+
+Its crashes skipped no leaf. A restore skipped 0.008% of a busy default key, 0.39% of a used `h10w8` key and 1.7% of an `h5w8/h5w8` key.

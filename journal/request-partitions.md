@@ -55,7 +55,7 @@ So the run with the scaled budget hit its timeout during the deletion, after its
 
 The first `retry-run` gave a quiet p99 of 23 and 126 ms without and with retries on release 0.4.0, and of 24 and 83 ms on this one (one run each, busy machine, dev build against a release build).
 It retried mostly the latest chunk, which a replica assumes to be in the page cache, so it hardly reached the read pool. Six runs of the corrected program then hit a timeout of 70 s, which looked like a stall of the read pool.
-It was the set-up, which waited for two checkpoints of each replica in turn, so for a minute. [The manual](../docs/reference/performance.md) has the figures.
+It was the set-up, which waited for two checkpoints of each replica in turn, so for a minute. The next section has the figures.
 
 ## The figures that the manual had
 
