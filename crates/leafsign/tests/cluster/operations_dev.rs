@@ -225,10 +225,14 @@ pub fn create_command(directory: &Path, args: &str) -> Command {
 }
 
 pub fn start_dev(directory: &Path, args: &str, expected_prefix: &str) -> Process {
+    spawn_dev(directory, &mut create_command(directory, args), expected_prefix)
+}
+
+pub fn spawn_dev(directory: &Path, command: &mut Command, expected_prefix: &str) -> Process {
     let log_path = directory.join("dev.log");
     std::fs::write(&log_path, "").unwrap();
     let dev = Process::new("dev", log_path).with_graceful_drop();
-    dev.spawn(&mut create_command(directory, args));
+    dev.spawn(command);
     wait_for_line(&dev, expected_prefix);
     dev
 }

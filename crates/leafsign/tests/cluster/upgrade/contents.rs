@@ -79,7 +79,9 @@ fn names_the_signer_that_has_the_mark_of_another_cluster() {
 /// Release 0.3.0 logged no time of issue with an admin token.
 #[test]
 fn old_output_directory_revokes_a_later_operator_and_its_admin_token() {
-    let fixture = Fixture::extract("0.3.0", "operators");
+    let mut fixture = Fixture::extract("0.3.0", "operators");
+    // Ten minutes after the fixture was written: its admin token expires after 12 hours.
+    fixture.set_clock(1_799_528_962);
     let _dev = fixture.start_dev("--nothing-lost", "ready");
     let is_accepted = |args| {
         let mut command = fixture.create_command(args);

@@ -12,13 +12,16 @@ use serde_json::Value;
 use sha2::{Digest, Sha256};
 use tempfile::TempDir;
 
-use crate::operations_dev::{create_command, start_dev};
+use crate::operations_dev::{create_command, spawn_dev};
+use crate::recovery_fixture::preload_faketime;
 
 /// A directory with all fixtures of one release, of which one is `cluster/` and `stores/`.
 pub struct Fixture {
     directory: TempDir,
     pub manifest: Manifest,
     port_block: PortBlock,
+    /// What libfaketime adds to the wall clock of each command.
+    clock_offset_seconds: Option<i64>,
 }
 
 #[derive(Deserialize)]
@@ -57,7 +60,13 @@ impl Fixture {
         expect_success(
             Command::new("cp").args(["-Rp", &format!("{name}/."), "."]).current_dir(path),
         );
-        Self { manifest: read_manifest(path), directory, port_block }
+        Self { manifest: read_manifest(path), directory, port_block, clock_offset_seconds: None }
+    }
+
+    /// Makes the wall clock of later commands and nodes continue from `unix_seconds`.
+    pub fn set_clock(&mut self, unix_seconds: i64) {
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap();
+        self.clock_offset_seconds = Some(unix_seconds - now.as_secs() as i64);
     }
 
     pub fn get_path(&self) -> &Path {
@@ -82,11 +91,16 @@ impl Fixture {
     }
 
     pub fn start_dev(&self, options: &str, expected_prefix: &str) -> Process {
-        start_dev(self.get_path(), &self.format_dev_args(options), expected_prefix)
+        let mut command = self.create_command(&self.format_dev_args(options));
+        spawn_dev(self.get_path(), &mut command, expected_prefix)
     }
 
     pub fn create_command(&self, args: &str) -> Command {
-        create_command(self.get_path(), args)
+        let mut command = create_command(self.get_path(), args);
+        if let Some(offset) = self.clock_offset_seconds {
+            preload_faketime(&mut command).env("FAKETIME", format!("{offset:+}"));
+        }
+        command
     }
 
     #[track_caller]
