@@ -145,3 +145,6 @@ None reused a leaf or gave a wrong answer. One failed an assertion, and eight th
 Without the snapshot's fix, its test fails with the same assertion. Seed 800008824 passes with the fix, but its schedule differs from the first resumed snapshot with blocked tasks on, so that shows little.
 
 With the check disabled for one replay of 800003812, the seal ended after 1.2 s by an ordinary election, and the seed passed. By reading, a real replica reports such a seal too, if its file already omits replicas whose removal is not logged.
+
+The run went on to 67,000 seeds, of the 100,000 that were planned: 21,000 without a flag, 26,000 with `--all-layouts`, 7,000 each with `--member-changes` and `--approvals`, and 6,000 with `--partial-copies`.
+Three more failed, and are not diagnosed. 800059189 (`--all-layouts`) and 800063472 (`--member-changes`) did not recover without an operator. In 800060351, the simulator stopped a replica that was in a busy loop.
