@@ -1,6 +1,6 @@
 # The `leafsign` binary, for every role. Build it in the repository's root:
 #
-#   docker build --file deploy/Dockerfile --tag leafsign:0.5.0 .
+#   docker build --file deploy/Dockerfile --tag leafsign:0.6.0 .
 FROM docker.io/library/rust:1.95-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./

@@ -16,7 +16,7 @@ jobs:
       - uses: actions/checkout@v4
       - name: Build
         run: make dist
-      - uses: platform/leafsign/clients/github-action@v0.5.0
+      - uses: platform/leafsign/clients/github-action@v0.6.0
         with:
           config: signing/client.toml
       - name: Sign

@@ -3,6 +3,7 @@
 import json
 import random
 import signal
+import subprocess
 import time
 from functools import partial
 from pathlib import Path
@@ -19,7 +20,11 @@ def list_cluster_versions(cluster: Cluster) -> list[int | None]:
 
 
 def wait_for_next_version(cluster: Cluster, previous_versions: list[int | None]) -> None:
-    expected = [version and version + 1 for version in previous_versions]
+    """Waits for the cluster version that `cluster.binary` prints last, which must exceed `previous_versions`."""
+    build_version = int(subprocess.check_output([cluster.binary, "--version"], text=True).split()[-1])
+    is_raise = all(version is None or version < build_version for version in previous_versions)
+    cluster.history.expect_equal(f"cluster version {build_version} exceeds {previous_versions}", is_raise, True)
+    expected = [version and build_version for version in previous_versions]
     wait_until(f"cluster versions {expected}", lambda: list_cluster_versions(cluster) == expected)
 
 

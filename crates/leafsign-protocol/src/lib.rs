@@ -55,9 +55,9 @@ pub type KeyLeafIndex = u64;
 
 /// Highest version of the node-to-node messages. A link uses the highest that both ends support.
 ///
-/// Version 6 only appends enum variants and [`Appended`] fields. A peer of version 5 cannot decode such
-/// a variant, so send one only on a link whose negotiated version is 6.
-pub const WIRE_VERSION: u32 = 6;
+/// Versions 6 and 7 only append enum variants and [`Appended`] fields. An earlier peer cannot decode such
+/// a variant, so send one only on a link whose negotiated version has it.
+pub const WIRE_VERSION: u32 = 7;
 /// Lowest version that this build supports.
 pub const MIN_WIRE_VERSION: u32 = 5;
 /// The version of this build, which all crates of the workspace share.

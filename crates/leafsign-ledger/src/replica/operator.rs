@@ -138,8 +138,8 @@ impl Replica {
         base: Option<Mark>,
         wire_version: Option<u32>,
     ) -> Result<bool, OperatorError> {
-        // A command of wire version 5 cannot read the state or the archive of cluster version 5.
-        if self.summary.header.has_version_5() && wire_version == Some(5) {
+        // The release that has wire version N reads the state and the archive up to cluster version N - 1.
+        if wire_version.is_some_and(|version| version <= self.summary.header.cluster_version) {
             return Err(OperatorError::Refused(format!(
                 "the ledger has cluster version {}, which this command cannot back up; upgrade it to release {RELEASE}",
                 self.summary.header.cluster_version

@@ -1,11 +1,13 @@
-//! The encodings of the state at cluster versions 2 to 4.
+//! The encodings of the state at cluster versions 2 to 5.
 //!
-//! From version 5 on, a checkpoint is the derived encoding of [`LedgerState`]. The types here repeat
+//! From version 6 on, a checkpoint is the derived encoding of [`LedgerState`]. The types here repeat
 //! the fields of the earlier versions in their stored order, and never change: a replica at version 4
 //! compares its digest with that of release 0.4.0. A field that a later version adds to the state
 //! gets its initial value in the conversion from the layout.
 //!
 //! A type without a layout here is shared with the state. Copy it here before changing its fields.
+
+mod version_5;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -18,6 +20,7 @@ use leafsign_protocol::audit::AuditHead;
 use leafsign_protocol::{DecodeError, Epoch, KeyId, LogPosition, TeamId, decode, encode};
 use serde::{Deserialize, Serialize};
 
+use self::version_5::Version5State;
 use super::tokens::Version4Tokens;
 use super::tree_blocks::TreeLayout;
 use super::version_4_recovery::{Receipt, Timeline, Version4Recovery};
@@ -33,7 +36,7 @@ use crate::state::{
 };
 
 /// The highest cluster version whose state has one of these layouts.
-pub const LAST_LAYOUT_VERSION: u32 = 4;
+pub const LAST_LAYOUT_VERSION: u32 = 5;
 
 /// The whole state of version 2, and the start of the later ones.
 #[derive(Serialize, Deserialize)]
@@ -134,6 +137,9 @@ struct LeavesLayout {
 pub fn encode_state(state: &LedgerState) -> Bytes {
     let version = state.header.cluster_version;
     assert!(version <= LAST_LAYOUT_VERSION, "cluster version {version} has no layout");
+    if version == 5 {
+        return encode(&(0u8, version, Version5State::from(state.clone())));
+    }
     let version_2 = Version2Fields {
         header: HeaderLayout::from(&state.header),
         history: state.history.clone(),
@@ -187,7 +193,8 @@ pub fn decode_state(bytes: &[u8], version: u32) -> Result<LedgerState, DecodeErr
                 let (_, version_2, version_3) = decode::<(Prefix, _, _)>(bytes)?;
                 (version_2, version_3, Default::default())
             }
-            4.. => decode::<(Prefix, _)>(bytes)?.1,
+            4 => decode::<(Prefix, _)>(bytes)?.1,
+            5.. => return Ok(decode::<(Prefix, Version5State)>(bytes)?.1.into()),
         };
     Ok(LedgerState {
         header: version_2.header.into(),

@@ -113,7 +113,7 @@ pub use crate::reservations::CeilingId;
 use crate::reservations::{RecordedKey, RecordedSectors, StoreCommandState, StorePlacement};
 
 /// The highest version of the entries, their checks and the state's encoding that this build has.
-pub const CLUSTER_VERSION: u32 = 5;
+pub const CLUSTER_VERSION: u32 = 6;
 /// The lowest version at which a replica leads or answers. Older data needs a migration.
 pub const MIN_CLUSTER_VERSION: u32 = 4;
 /// The first version with heads.
@@ -128,7 +128,7 @@ pub type SharedKey = triomphe::Arc<Key>;
 pub type LoginRules = RedBlackTreeMapSync<String, LoginRule>;
 
 /// Its derived encoding is that of [`CLUSTER_VERSION`]. `layouts.rs` has the earlier ones, so
-/// a field that they lack must keep its initial value until [`Header::has_version_5`].
+/// a field that they lack must keep its initial value until the version that adds it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LedgerState {
     // The log.
@@ -385,6 +385,11 @@ impl Header {
     /// so it shows only that a decision of version 5 may follow.
     pub fn has_version_5(&self) -> bool {
         self.cluster_version >= 5
+    }
+
+    /// Like [`Self::has_version_5`], for cluster version 6 and release 0.5.0.
+    pub fn has_version_6(&self) -> bool {
+        self.cluster_version >= 6
     }
 
     /// Returns the highest index of an entry that no other history can contradict: with heads any

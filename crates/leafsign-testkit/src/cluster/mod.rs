@@ -24,7 +24,7 @@ pub use self::builder::ClusterBuilder;
 pub use self::node::{Node, copy_directory};
 pub use self::ports::PortBlock;
 pub use self::process::{Process, kill_children_on_panic};
-pub use self::release::get_previous_binary;
+pub use self::release::{get_previous_binary, get_release_0_5_binary};
 
 /// Long enough for a loaded machine; a passing test never waits this long.
 pub const WAIT_TIMEOUT: Duration = Duration::from_secs(90);

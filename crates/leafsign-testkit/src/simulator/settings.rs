@@ -100,7 +100,8 @@ impl Settings {
             signer_count: rng.usize(1..=3),
             store_count: choose(rng, &[1, 3, 3]),
             first_version: match rng.u8(..8) {
-                0..2 => CLUSTER_VERSION - 1,
+                0..2 => 4,
+                2 => 5,
                 _ => CLUSTER_VERSION,
             },
             has_unanchored_prefix: false,

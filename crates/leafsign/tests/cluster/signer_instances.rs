@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_protocol::signer::TaggedMark;
 use leafsign_signer::core::SavedState;
 use leafsign_testkit::cluster::{
@@ -93,9 +94,11 @@ fn signer_starts_with_a_replica_down_and_the_clock_of_another_behind() {
 }
 
 pub fn wait_for_version_5(cluster: &Cluster) {
-    wait_until("every replica has cluster version 5", || {
+    wait_until("every replica has the current cluster version", || {
         let mut statuses = cluster.get_statuses().into_iter();
-        statuses.all(|status| status.is_some_and(|it| it.cluster_version == 5)).then_some(())
+        statuses
+            .all(|status| status.is_some_and(|it| it.cluster_version == CLUSTER_VERSION))
+            .then_some(())
     });
 }
 

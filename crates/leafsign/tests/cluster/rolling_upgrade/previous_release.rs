@@ -1,6 +1,6 @@
-//! The rolling upgrade from the real binary of release 0.4.0, a return to it, and restores of its data.
+//! The rolling upgrade from the real binaries of releases 0.4.0 and 0.5.0, a return to them, and restores of their data.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -9,7 +9,8 @@ use leafsign_client::{Client, Signature};
 use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_protocol::admin::{KeyUpdate, TeamSpec};
 use leafsign_testkit::cluster::{
-    Cluster, ClusterBuilder, Node, expect_failure, get_previous_binary, wait_until,
+    Cluster, ClusterBuilder, Node, expect_failure, get_previous_binary, get_release_0_5_binary,
+    wait_until,
 };
 use parking_lot::Mutex;
 
@@ -23,6 +24,40 @@ const ROUND_SIGNATURE_COUNT: usize = 50;
 /// Every signature that the key has returned, with its request ID, which is also its message.
 type Signatures = Mutex<Vec<(String, Signature)>>;
 
+struct Release {
+    binary: PathBuf,
+    cluster_version: u32,
+}
+
+impl Release {
+    fn get_0_4() -> Self {
+        Self { binary: get_previous_binary(), cluster_version: 4 }
+    }
+
+    fn get_0_5() -> Self {
+        Self { binary: get_release_0_5_binary(), cluster_version: 5 }
+    }
+}
+
+/// Defines a test for each release that upgrades by a rolling restart, which calls `check` with it.
+macro_rules! test_previous_releases {
+    ($check:ident) => {
+        mod $check {
+            #[test]
+            #[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
+            fn release_0_4() {
+                super::$check(&super::Release::get_0_4());
+            }
+
+            #[test]
+            #[ignore = "needs release 0.5.0: run .ci/run, or set LEAFSIGN_RELEASE_0_5_BINARY"]
+            fn release_0_5() {
+                super::$check(&super::Release::get_0_5());
+            }
+        }
+    };
+}
+
 /// Ends the load when the test's thread leaves its scope, also by a panic.
 struct StopOnDrop<'a>(&'a AtomicBool);
 
@@ -32,10 +67,9 @@ impl Drop for StopOnDrop<'_> {
     }
 }
 
-#[test]
-#[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
-fn upgrades_under_load_without_a_failure_and_restores_the_old_data() {
-    let (mut fixture, signatures) = (start_previous_release(""), Signatures::default());
+test_previous_releases!(upgrades_under_load_without_a_failure_and_restores_the_old_data);
+fn upgrades_under_load_without_a_failure_and_restores_the_old_data(previous: &Release) {
+    let (mut fixture, signatures) = (start_previous_release(previous, ""), Signatures::default());
     let cluster = &fixture.cluster;
     let kept_signatures = sign_round(&fixture, &signatures, "kept");
     cluster.run_command("cluster backup --output-directory backup".split(' '));
@@ -50,7 +84,7 @@ fn upgrades_under_load_without_a_failure_and_restores_the_old_data() {
     assert_retries_unchanged(&fixture, &signatures);
 
     // The stores now stop the old release, whatever its operator answers.
-    fixture.cluster.set_binary(&get_previous_binary());
+    fixture.cluster.set_binary(&previous.binary);
     restart_all_nodes(&fixture.cluster, |node| node.restore_data("previous"));
     for answer in ["--nothing-lost", "--restored --stores-intact --yes"] {
         let arguments = format!("recover --timeout 3 {answer}");
@@ -84,24 +118,23 @@ fn upgrades_under_load_without_a_failure_and_restores_the_old_data() {
     }
 }
 
-#[test]
-#[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
-fn returns_under_load_until_the_version_rises() {
+test_previous_releases!(returns_under_load_until_the_version_rises);
+fn returns_under_load_until_the_version_rises(previous: &Release) {
     // The old build must also read the checkpoints that this one saves.
-    let mut fixture = start_previous_release("timing.checkpoint_interval_ms = 300");
+    let mut fixture = start_previous_release(previous, "timing.checkpoint_interval_ms = 300");
     let signatures = Signatures::default();
-    for binary in [get_current_binary(), &get_previous_binary()] {
+    for binary in [get_current_binary(), &previous.binary] {
         fixture.cluster.set_binary(binary);
         let cluster = &fixture.cluster;
         restart_nodes_under_load(&fixture, &signatures, cluster.list_nodes().skip(1), || {
             // An upgraded replica leads at least once.
             while binary == get_current_binary() && cluster.wait_for_leader() == 0 {
-                restart_on_previous_release(cluster.get_ledger(0));
+                restart_on_previous_release(previous, cluster.get_ledger(0));
                 cluster.wait_until_ready();
             }
             cluster.ledgers.iter().for_each(Node::wait_for_checkpoint);
         });
-        assert_eq!(list_cluster_versions(cluster), [CLUSTER_VERSION - 1; 3]);
+        assert_eq!(list_cluster_versions(cluster), [previous.cluster_version; 3]);
     }
     assert_retries_unchanged(&fixture, &signatures);
     fixture.cluster.ledgers.iter().for_each(assert_no_damage);
@@ -109,10 +142,9 @@ fn returns_under_load_until_the_version_rises() {
     fixture.cluster.run_command("cluster verify-backup --backup backup".split(' '));
 }
 
-#[test]
-#[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
-fn partly_upgraded_cluster_resumes_after_a_crash_of_all_replicas() {
-    let (mut fixture, signatures) = (start_previous_release(""), Signatures::default());
+test_previous_releases!(partly_upgraded_cluster_resumes_after_a_crash_of_all_replicas);
+fn partly_upgraded_cluster_resumes_after_a_crash_of_all_replicas(previous: &Release) {
+    let (mut fixture, signatures) = (start_previous_release(previous, ""), Signatures::default());
     for upgraded_count in 1..=2 {
         fixture.cluster.set_binary(get_current_binary());
         let cluster = &fixture.cluster;
@@ -120,24 +152,25 @@ fn partly_upgraded_cluster_resumes_after_a_crash_of_all_replicas() {
         sign_round(&fixture, &signatures, &format!("upgraded-{upgraded_count}"));
         cluster.ledgers.iter().for_each(Node::kill);
         cluster.ledgers[..upgraded_count].iter().for_each(Node::start);
-        cluster.ledgers[upgraded_count..].iter().for_each(start_previous_replica);
+        cluster.ledgers[upgraded_count..]
+            .iter()
+            .for_each(|node| start_previous_replica(previous, node));
         cluster.wait_until_ready();
         assert_retries_unchanged(&fixture, &signatures);
     }
 }
 
-#[test]
-#[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
-fn return_just_after_the_version_rises_is_refused_and_keeps_the_data() {
+test_previous_releases!(return_just_after_the_version_rises_is_refused_and_keeps_the_data);
+fn return_just_after_the_version_rises_is_refused_and_keeps_the_data(previous: &Release) {
     // Only the log may name the new version, so no checkpoint is due during the test.
-    let mut fixture = start_previous_release("timing.checkpoint_interval_ms = 600000");
+    let mut fixture = start_previous_release(previous, "timing.checkpoint_interval_ms = 600000");
     let signatures = Signatures::default();
     fixture.cluster.set_binary(get_current_binary());
     upgrade_under_load(&fixture, &signatures);
 
     let ledgers = &fixture.cluster.ledgers;
     ledgers.iter().for_each(Node::kill);
-    ledgers.iter().for_each(start_previous_replica);
+    ledgers.iter().for_each(|node| start_previous_replica(previous, node));
     ledgers.iter().for_each(assert_exits_with_version_error);
 
     ledgers.iter().for_each(Node::start);
@@ -146,10 +179,9 @@ fn return_just_after_the_version_rises_is_refused_and_keeps_the_data() {
     ledgers.iter().for_each(assert_no_damage);
 }
 
-#[test]
-#[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
-fn old_replica_refuses_the_new_checkpoint_and_a_catch_up() {
-    let (fixture, signatures) = upgrade_replicas();
+test_previous_releases!(old_replica_refuses_the_new_checkpoint_and_a_catch_up);
+fn old_replica_refuses_the_new_checkpoint_and_a_catch_up(previous: &Release) {
+    let (fixture, signatures) = upgrade_replicas(previous);
     let cluster = &fixture.cluster;
     cluster.ledgers.iter().for_each(Node::wait_for_checkpoint);
     cluster.ledgers.iter().for_each(|node| restart_node(cluster, node));
@@ -158,7 +190,7 @@ fn old_replica_refuses_the_new_checkpoint_and_a_catch_up() {
     let keep_data = |_: &Node| {};
     for replace_data in [keep_data, Node::wipe_data, |node: &Node| node.restore_data("previous")] {
         replace_data(node);
-        start_previous_replica(node);
+        start_previous_replica(previous, node);
         assert_exits_with_version_error(node);
     }
 
@@ -168,12 +200,11 @@ fn old_replica_refuses_the_new_checkpoint_and_a_catch_up() {
     cluster.ledgers.iter().for_each(assert_no_damage);
 }
 
-#[test]
-#[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
-fn old_signers_and_commands_outlast_the_upgrade_of_the_replicas() {
-    let (mut fixture, signatures) = upgrade_replicas();
+test_previous_releases!(old_signers_and_commands_outlast_the_upgrade_of_the_replicas);
+fn old_signers_and_commands_outlast_the_upgrade_of_the_replicas(previous: &Release) {
+    let (mut fixture, signatures) = upgrade_replicas(previous);
     assert_retries_unchanged(&fixture, &signatures);
-    fixture.cluster.set_binary(&get_previous_binary());
+    fixture.cluster.set_binary(&previous.binary);
     fixture.write_file("file", "content");
     let path = fixture.get_path("file");
     for command in [
@@ -200,7 +231,8 @@ fn old_signers_and_commands_outlast_the_upgrade_of_the_replicas() {
 #[test]
 #[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
 fn old_signers_refuse_what_lacks_an_approval() {
-    let (fixture, _) = upgrade_replicas();
+    let previous = &Release::get_0_4();
+    let (fixture, _) = upgrade_replicas(previous);
     let cluster = &fixture.cluster;
     restart_node(cluster, cluster.get_signer(1));
     let update = KeyUpdate { required_approvals: Some(1), ..KeyUpdate::default() };
@@ -223,10 +255,9 @@ fn old_signers_refuse_what_lacks_an_approval() {
     );
 }
 
-#[test]
-#[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
-fn upgraded_signers_and_commands_work_before_any_replica_is_upgraded() {
-    let mut fixture = start_previous_release("");
+test_previous_releases!(upgraded_signers_and_commands_work_before_any_replica_is_upgraded);
+fn upgraded_signers_and_commands_work_before_any_replica_is_upgraded(previous: &Release) {
+    let mut fixture = start_previous_release(previous, "");
     fixture.cluster.set_binary(get_current_binary());
     fixture.cluster.signers.iter().for_each(|signer| restart_node(&fixture.cluster, signer));
     // The client names the public key that the first reply has shown.
@@ -245,26 +276,26 @@ fn get_current_binary() -> &'static Path {
 }
 
 /// Starts a cluster of the previous release that has the key `key`.
-fn start_previous_release(ledger_toml: &str) -> Fixture {
-    let builder = ClusterBuilder::new(get_previous_binary()).signer_toml("threads = 1");
+fn start_previous_release(previous: &Release, ledger_toml: &str) -> Fixture {
+    let builder = ClusterBuilder::new(&previous.binary).signer_toml("threads = 1");
     let fixture = Fixture::new(builder.ledger_toml(ledger_toml).start());
     fixture.cluster.run_command("key create key --params h10w2/h10w2 --max-rate 10000".split(' '));
     fixture
 }
 
-fn start_previous_replica(node: &Node) {
-    let mut command = Command::new(get_previous_binary());
+fn start_previous_replica(previous: &Release, node: &Node) {
+    let mut command = Command::new(&previous.binary);
     node.spawn(command.args(["ledger", "--config"]).arg(&node.config_path));
 }
 
-fn restart_on_previous_release(node: &Node) {
+fn restart_on_previous_release(previous: &Release, node: &Node) {
     assert!(node.terminate().success(), "{} did not exit cleanly", node.name);
-    start_previous_replica(node);
+    start_previous_replica(previous, node);
 }
 
 /// Upgrades only the replicas, whose earlier disks it copies to `previous`.
-fn upgrade_replicas() -> (Fixture, Signatures) {
-    let mut fixture = start_previous_release("timing.checkpoint_interval_ms = 1000");
+fn upgrade_replicas(previous: &Release) -> (Fixture, Signatures) {
+    let mut fixture = start_previous_release(previous, "timing.checkpoint_interval_ms = 1000");
     let signatures = Signatures::default();
     sign_round(&fixture, &signatures, "copied");
     fixture.cluster.ledgers.iter().for_each(|node| node.copy_data("previous"));

@@ -17,7 +17,7 @@ fn backup_verifies(release: &str) {
     assert_eq!(result["key_count"], 6);
 }
 
-test_releases!(backup_restores_before_and_after_the_upgrade: release_0_2 = "0.2.0", release_0_3 = "0.3.0", release_0_4 = "0.4.0");
+test_releases!(backup_restores_before_and_after_the_upgrade: release_0_2 = "0.2.0", release_0_3 = "0.3.0", release_0_4 = "0.4.0", release_0_5 = "0.5.0");
 fn backup_restores_before_and_after_the_upgrade(release: &str) {
     let fixture = Fixture::extract(release, "killed");
     let mut earlier_leaves = None;
@@ -42,7 +42,7 @@ fn backup_restores_before_and_after_the_upgrade(release: &str) {
     }
 }
 
-test_releases!(backup_without_its_stores_answers_retries_and_never_signs);
+test_releases!(backup_without_its_stores_answers_retries_and_never_signs: release_0_1 = "0.1.0", release_0_2 = "0.2.0", release_0_3 = "0.3.0", release_0_4 = "0.4.0");
 fn backup_without_its_stores_answers_retries_and_never_signs(release: &str) {
     let fixture = Fixture::extract(release, "killed");
     fixture.run_shell("rm -f stores/*/*");

@@ -21,7 +21,8 @@ macro_rules! test_releases {
     };
     ($check:ident) => {
         crate::upgrade::test_releases!(
-            $check: release_0_1 = "0.1.0", release_0_2 = "0.2.0", release_0_3 = "0.3.0", release_0_4 = "0.4.0"
+            $check: release_0_1 = "0.1.0", release_0_2 = "0.2.0", release_0_3 = "0.3.0", release_0_4 = "0.4.0",
+            release_0_5 = "0.5.0"
         );
     };
     ($check:ident below version 4) => {
