@@ -335,6 +335,29 @@ def write_operators(recorder: Recorder) -> None:
     recorder.save_fixture("operators", "cluster", "stores", "old")
 
 
+def write_controlled(recorder: Recorder) -> None:
+    """The checkpoints have a rotation, and a key that requires an approval. Only the logs have the last approval."""
+    recorder.load_fixture("killed")
+    with recorder.run_dev("--nothing-lost"):
+        with Path("cluster/authority/key-encryption.key").open("a") as key_file:
+            key_file.write(f"{os.urandom(32).hex()}\n")
+        recorder.run_command("cluster", "init", "cluster/spec.toml", "--output-directory", recorder.root)
+        recorder.run_command("cluster", "rotate-key-encryption-key")
+        approver = recorder.run_command("cluster", "admin-token", "create", "--role", "approver", "--owner", "alice")
+        recorder.manifest["tokens"]["approver"] = approver["token"]
+        recorder.run_command("key", "update", "unused", "--require-approvals", 1)
+        for message in ["pending", "approved", "approved-in-log"]:
+            if message == "approved-in-log":
+                recorder.wait_for_checkpoints()
+            digest = hashlib.sha256(message.encode()).hexdigest()
+            approval_id = recorder.run_command("approval", "request", "--key", "unused", f"{digest}={message}")["id"]
+            if message != "pending":
+                recorder.post_json(f"approvals/{approval_id}/approve", "approver")
+        recorder.record_statuses()
+        recorder.manifest["written_at_seconds"] = int(time.time())
+    recorder.save_fixture("controlled", "cluster", "stores")
+
+
 def write_upgraded(recorder: Recorder, binary: Path) -> None:
     """`recorder` has release 0.3.0, and `binary` is 0.4.0."""
     cluster = recorder.cluster
@@ -376,6 +399,8 @@ def main() -> None:
         steps.append(write_replaced)
     if version == "0.3.0":
         steps += [write_moving, write_twins, write_operators]
+    if version == "0.5.0":
+        steps.append(write_controlled)
     with tempfile.TemporaryDirectory() as work_directory, tempfile.TemporaryDirectory() as fixture_directory:
         recorder = Recorder(binary, Path(work_directory, "release"), Path(fixture_directory))
         with closing(recorder.cluster):

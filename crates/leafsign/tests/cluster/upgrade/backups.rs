@@ -49,6 +49,21 @@ fn backup_without_its_stores_answers_retries_and_never_signs(release: &str) {
     check_restore_without_stores(&fixture);
 }
 
+#[test]
+fn backup_of_release_0_5_signs_without_its_stores_in_a_new_generation() {
+    let fixture = Fixture::extract("0.5.0", "killed");
+    fixture.run_shell("rm -f stores/*/*");
+    fixture.restore_backup("backup/backup");
+    let _dev = fixture.start_dev("", "sealed");
+    fixture.run("recover --restored --stores-lost --generation 1 --yes");
+    fixture.check_replicas_agree();
+    wait_for_current_version(&fixture);
+    fixture.run("team resume --all");
+    fixture.check_tokens_and_retries(&fixture.read_manifest("backup"));
+    fixture.check_audit_chain();
+    fixture.check_new_leaves(&["two-level", "one-level", "wide"]);
+}
+
 /// Release 0.1.0 ignores the stores, and may have signed from this backup since the upgrade.
 #[test]
 fn backup_of_release_0_1_never_signs_even_on_intact_stores() {

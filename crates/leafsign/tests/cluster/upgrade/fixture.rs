@@ -33,6 +33,7 @@ pub struct Manifest {
     pub teams: Vec<Value>,
     #[serde(default)]
     pub audit: Value,
+    pub written_at_seconds: Option<i64>,
 }
 
 #[derive(Deserialize)]

@@ -1,5 +1,6 @@
 //! Upgrades of the data that the real releases wrote; see `tests/golden/README.md`.
 
+mod approvals;
 mod backups;
 mod contents;
 mod crashes;
