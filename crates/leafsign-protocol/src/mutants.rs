@@ -76,6 +76,12 @@ pub enum Mutant {
     MarksAnyFork,
     /// H12: a voter requires its log's end although that is on another fork than the candidate's.
     ComparesEndsOfForks,
+    /// H13: a cold start replaces an object that has changed since its request.
+    ClaimsChangedObjects,
+    /// H13: a cold start writes its claim where no object exists.
+    CreatesWithoutPlaceholder,
+    /// H13: a cold start writes on the strength of statuses from before its request.
+    ClaimsOnOldStatuses,
     /// S7: the ledger waits for an operator although a process has survived.
     IgnoresSurvivors,
     /// S9: an emptied store gets its former identity again.

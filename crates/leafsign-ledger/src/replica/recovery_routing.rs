@@ -119,7 +119,8 @@ impl Replica {
         let Some(nodes) = self.create_node_report() else { return };
         let statuses = self.peers.list_statuses(self.now.monotonic);
         let peer_heads = statuses.filter_map(PeerStatus::find_owned_head).collect();
-        let Self { phase: Phase::Recovering(cold_start), raft, marks, stores, now, .. } = self
+        let Self { phase: Phase::Recovering(cold_start), raft, marks, stores, peers, now, .. } =
+            self
         else {
             return;
         };
@@ -131,6 +132,7 @@ impl Replica {
             objects,
             nodes,
             peer_heads,
+            peers,
         }) {
             Some(ColdStartEvent::Answer(caller, result)) => {
                 self.answer_caller(caller, result, actions)
@@ -197,6 +199,7 @@ impl Replica {
             is_committing: self.is_committing(),
             outage_duration: self.phase.get_outage_duration(self.now.monotonic),
             missing_replicas: self.describe_missing_replicas(),
+            next_counter: self.peers.get_next_counter(),
         }
     }
 }

@@ -6,6 +6,7 @@
 //! | type | job |
 //! |---|---|
 //! | [`Objects`] | the last observation of each object, and the requests for the driver |
+//! | [`WriteGuard`] | limits the writes of a cold start, which a memory snapshot can resume |
 //! | [`HeadWriter`] | writes this slot's head, and constructs [`StoredHead`] |
 //! | [`HeadProxy`] | writes the heads of absent slots |
 //! | [`HeadSearch`], [`HeadMover`] | finds a head through its [`HeadRedirect`]s; transfers it to another store |
@@ -15,6 +16,7 @@
 //! | [`StorePlacement`], [`StoreChange`] | which stores a ledger uses; its steps to others |
 
 mod ceiling_id;
+mod content;
 mod enrolment;
 mod envelope;
 mod head;
@@ -26,6 +28,7 @@ mod head_writer;
 mod lineage;
 mod membership;
 mod objects;
+mod placeholder;
 mod placement;
 mod record;
 mod record_set;
@@ -39,6 +42,7 @@ mod store_change;
 mod store_id;
 #[cfg(test)]
 pub(crate) mod tests;
+mod write_guard;
 
 pub use leafsign_store::ObjectName;
 
@@ -70,3 +74,4 @@ pub use self::recorded_keys::{RecordedKey, RecordedKeys, RecordedSectors};
 pub use self::seal::Seal;
 pub use self::seal_write::SealWrite;
 pub use self::store_id::{compute_store_id, compute_store_ids};
+pub use self::write_guard::WriteGuard;

@@ -5,32 +5,27 @@
 //! [`Objects::get_next_sequence`] at that event.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use aws_lc_rs::hmac;
 use bytes::Bytes;
 use leafsign_flow::{DurationHistogram, RoundTripEstimator};
-use leafsign_protocol::Slot;
-use leafsign_store::ObjectName;
+use leafsign_protocol::{Epoch, is_mutant};
 
-use super::envelope::FormatError;
+pub use super::content::{Content, ObjectAddress, WrittenObject, are_bytes_equal};
 use super::head::Head;
 use super::head_redirect::HeadRedirect;
+use super::placeholder::create_placeholder;
 use super::record::StoreRecord;
 use super::store_id::compute_store_id;
+use super::write_guard::WriteGuard;
 use crate::timing::{MIN_STORE_TIMEOUT, STATUS_INTERVAL, STORE_TIMEOUT};
 
 /// An operation times out after this many times the duration of the previous one of its kind.
 const TIMEOUT_FACTOR: u32 = 4;
 /// Fewer reads do not show a store's distance, since the first includes the login.
 const MIN_DISTANCE_READ_COUNT: u32 = 4;
-
-#[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd)]
-pub struct ObjectAddress {
-    pub name: ObjectName,
-    pub url: Arc<str>,
-}
 
 /// The driver answers each request exactly once, with its `sequence`.
 #[derive(Clone, Debug)]
@@ -51,14 +46,6 @@ pub enum StoreOperation {
         object: Arc<WrittenObject>,
         expected_version: Option<String>,
     },
-}
-
-/// What a write stores. The driver encodes it, since a record of 100,000 keys takes milliseconds.
-#[derive(Debug)]
-pub struct WrittenObject {
-    content: Content,
-    key: Arc<hmac::Key>,
-    bytes: OnceLock<Bytes>,
 }
 
 #[derive(Clone, Debug)]
@@ -83,21 +70,13 @@ pub enum StoreResult {
 }
 
 #[derive(Clone, Debug)]
-pub enum Content {
-    Missing,
-    Head(Head),
-    Redirect(Arc<HeadRedirect>),
-    Record(Arc<StoreRecord>),
-    /// With the cause. It is never overwritten.
-    Foreign(String),
-}
-
-#[derive(Clone, Debug)]
 pub struct Objects {
     key: Arc<hmac::Key>,
     objects: BTreeMap<ObjectAddress, Object>,
     next_sequence: u64,
     requests: Vec<StoreRequest>,
+    /// Only while a cold start takes a step.
+    write_guard: Option<WriteGuard>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -151,61 +130,15 @@ struct Failure {
     is_denial: bool,
 }
 
-impl Content {
-    /// Authenticates and decodes the object `name`.
-    pub(crate) fn decode(name: ObjectName, bytes: &[u8], key: &hmac::Key) -> Self {
-        let content = match name {
-            ObjectName::Record => StoreRecord::decode(bytes, key).map(Arc::new).map(Self::Record),
-            ObjectName::Head(_) => match Head::decode(bytes, key) {
-                Err(FormatError::UnsupportedVersion(_)) => {
-                    HeadRedirect::decode(bytes, key).map(Arc::new).map(Self::Redirect)
-                }
-                head => head.map(Self::Head),
-            },
-        };
-        match content {
-            Ok(content) => match content.find_head_owner() {
-                Some((slot, _)) if name != ObjectName::Head(slot.0) => {
-                    Self::Foreign(format!("its object `{name}` is the head of {slot}"))
-                }
-                _ => content,
-            },
-            Err(error) => Self::Foreign(format!("its object `{name}` {error}")),
-        }
-    }
-
-    /// Returns the slot of a head or a redirect, and the ID of the store that it was written to.
-    fn find_head_owner(&self) -> Option<(Slot, u64)> {
-        match self {
-            Self::Head(head) => Some((head.id.slot, head.store_id)),
-            Self::Redirect(redirect) => Some((redirect.slot, redirect.store_id)),
-            _ => None,
-        }
-    }
-}
-
-impl WrittenObject {
-    /// Only the first call encodes the object.
-    pub fn get_bytes(&self) -> &Bytes {
-        self.bytes.get_or_init(|| match &self.content {
-            Content::Head(head) => head.encode(&self.key),
-            Content::Redirect(redirect) => redirect.encode(&self.key),
-            Content::Record(record) => record.encode(&self.key),
-            content @ (Content::Missing | Content::Foreign(_)) => {
-                unreachable!("no write stores {content:?}")
-            }
-        })
-    }
-}
-
-/// Compares the addresses first, since a store returns its cached copy of an unchanged object.
-pub fn are_bytes_equal(left: &[u8], right: &[u8]) -> bool {
-    std::ptr::eq(left, right) || left == right
-}
-
 impl Objects {
     pub fn new(key: hmac::Key) -> Self {
-        Self { key: key.into(), objects: BTreeMap::new(), next_sequence: 1, requests: Vec::new() }
+        Self {
+            key: key.into(),
+            objects: BTreeMap::new(),
+            next_sequence: 1,
+            requests: Vec::new(),
+            write_guard: None,
+        }
     }
 
     pub fn get_next_sequence(&self) -> u64 {
@@ -293,6 +226,41 @@ impl Objects {
         self.write_object(now, address, Content::Record(record.into()))
     }
 
+    /// Returns a guard that knows each existing object as it was last observed. With `takes_over`, it
+    /// also admits the heads that another copy of the ledger is writing.
+    pub fn create_write_guard(&self, takes_over: bool) -> WriteGuard {
+        let known = self.objects.iter().filter_map(|(address, object)| {
+            let observation = object.observation.as_ref().filter(|it| it.version.is_some())?;
+            Some((address.clone(), (observation.content.clone(), observation.bytes.clone())))
+        });
+        WriteGuard::new(known.collect(), takes_over)
+    }
+
+    /// Applies `guard` to every write until the next call, and returns the previous one.
+    pub fn replace_write_guard(&mut self, guard: Option<WriteGuard>) -> Option<WriteGuard> {
+        std::mem::replace(&mut self.write_guard, guard)
+    }
+
+    /// Returns whether the last observation found no object, not even a placeholder. In that case it
+    /// starts to write one for the cluster `origin`, if it can. It needs a guard.
+    pub fn reserve_object(
+        &mut self,
+        now: Duration,
+        address: &ObjectAddress,
+        origin: Epoch,
+    ) -> bool {
+        let nonce = self.write_guard.as_ref().expect("only a cold start reserves an object").nonce;
+        let Some(object) = self.objects.get(address) else { return false };
+        let is_absent = object.observation.as_ref().is_some_and(|it| it.version.is_none())
+            && !is_mutant!(CreatesWithoutPlaceholder);
+        if is_absent && object.can_write(now) {
+            let object = self.create_written_object(create_placeholder(address, origin, nonce));
+            let operation = StoreOperation::Write { object, expected_version: None };
+            self.start_operation(now, address, operation, false);
+        }
+        is_absent
+    }
+
     pub fn take_requests(&mut self) -> Vec<StoreRequest> {
         std::mem::take(&mut self.requests)
     }
@@ -359,6 +327,7 @@ impl Objects {
             ),
             (Ok(StoreResult::Written { .. } | StoreResult::Conflict), _) => return,
         };
+        let content = content.hide_placeholder();
         if reopens_store {
             object.reopened_at = Some(now);
         } else if is_sampled {
@@ -385,16 +354,29 @@ impl Objects {
     }
 
     fn write_object(&mut self, now: Duration, address: &ObjectAddress, content: Content) -> bool {
+        if self.write_guard.is_some()
+            && content.find_origin().is_some_and(|it| self.reserve_object(now, address, it))
+        {
+            return false;
+        }
         let object = self.objects.get(address).filter(|object| object.can_write(now));
         let Some(observation) = object.and_then(|object| object.observation.as_ref()) else {
             return false;
         };
-        let object =
-            Arc::new(WrittenObject { content, key: self.key.clone(), bytes: OnceLock::new() });
+        let object = self.create_written_object(content);
+        if let Some(guard) = self.write_guard.as_mut().filter(|_| observation.version.is_some())
+            && !guard.admit_write(address, (&observation.content, &observation.bytes), &object)
+        {
+            return false;
+        }
         let operation =
             StoreOperation::Write { object, expected_version: observation.version.clone() };
         self.start_operation(now, address, operation, false);
         true
+    }
+
+    fn create_written_object(&self, content: Content) -> Arc<WrittenObject> {
+        Arc::new(WrittenObject::new(content, self.key.clone()))
     }
 
     fn start_operation(

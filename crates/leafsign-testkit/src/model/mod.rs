@@ -19,6 +19,7 @@
 //! - [`liveness`]: After a crash of every process, an intact majority resumes without a restore.
 //! - [`leases`]: The promises hold for any decision of the leader, and for cloned signers.
 //! - [`cold_start`]: Every answer to `recover` that trusts the stores.
+//! - [`resumed_attempts`]: A cold start that resumes from a memory snapshot writes nothing stale.
 //! - [`witnesses`]: No frame from before a clock gap lets a replica campaign.
 //! - [`partial_copies`]: A voter without the old history gives no request a second leaf. It is not built yet.
 //! - [`kept_history`]: Which entries of its log a restore keeps.
@@ -40,6 +41,7 @@ pub mod partial_copies;
 mod protocol;
 pub mod records;
 pub mod regions;
+pub mod resumed_attempts;
 mod search;
 pub mod skip_cost;
 pub mod store_changes;

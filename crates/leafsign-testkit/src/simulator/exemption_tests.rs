@@ -1,6 +1,6 @@
 //! An exemption covers no event but the one that it names. `tests/simulator/limits.rs` has more cases.
 
-use leafsign_ledger::reservations::{Content, Head};
+use leafsign_ledger::reservations::{Content, Head, ObjectName};
 use leafsign_protocol::{ErrorCode, ReplicaId, Slot};
 
 use super::{Cut, Fault, MAIN_KEY, NodeId, Settings, World};
@@ -31,7 +31,15 @@ fn exempts_a_new_id_only_after_a_recent_failure_of_its_head_s_store() {
             duration_ms: 2000,
         });
         let head = Head { id: ReplicaId { slot, nonce: 0 }, ..Head::default() };
-        world.checker.check_store_write(world.now_ms + delay_ms, 4, Content::Head(head)).unwrap();
+        world
+            .checker
+            .check_store_write(
+                world.now_ms + delay_ms,
+                4,
+                ObjectName::Head(head.id.slot.0),
+                Content::Head(head),
+            )
+            .unwrap();
         assert_eq!(
             world.checker.stores.has_lost_head(slot),
             expected,

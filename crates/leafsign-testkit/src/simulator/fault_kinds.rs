@@ -122,6 +122,12 @@ pub enum Fault {
         snapshot: SnapshotIndex,
         lag_duration_ms: u64,
     },
+    /// Resumes the replicas from a snapshot in which their drivers had not sent the pending writes yet.
+    ResendStoreWrites {
+        slots: Vec<Slot>,
+        snapshot: SnapshotIndex,
+        lag_duration_ms: u64,
+    },
     /// Runs copies of replicas beside them: live clones, or a restore drill.
     RunCopies(Copies),
     /// Like `RunCopies` of every replica from a backup, but on other stores, as after a disaster that

@@ -111,6 +111,12 @@ impl World {
                         .for_each(|store| store.responses.start_replay(node, snapshot));
                 }
             }
+            Fault::ResendStoreWrites { slots, snapshot, lag_duration_ms } => {
+                for node in slots.into_iter().map(NodeId::Replica) {
+                    self.revert_memory(node, snapshot, lag_duration_ms);
+                    self.resend_store_writes(node);
+                }
+            }
             Fault::RunCopies(copies) => {
                 self.checker.copied_slots.extend(&copies.slots);
                 self.start_split(copies)

@@ -39,8 +39,9 @@ impl World {
         }
     }
 
-    /// Asks every replica for the claims of a generation, and waits for no reply.
+    /// Asks every replica for the claims of a generation, and does not wait for the result.
     pub fn start_restore_on_every_replica(&mut self, request: RestoreRequest) {
+        self.operator.background_request = Some(OperatorRequest::PrepareRestore(request.clone()));
         for slot in self.list_slots() {
             if self.record_generation_request(slot, request.generation.0).is_ok() {
                 self.notify_replica(slot, OperatorRequest::PrepareRestore(request.clone()));

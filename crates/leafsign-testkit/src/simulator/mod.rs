@@ -155,8 +155,19 @@ pub fn run_scenario(
     settings: Settings,
     scenario: impl FnOnce(&mut World) -> Result<(), Violation>,
 ) -> Report {
+    run_scenario_with_setup_faults(seed, settings, Vec::new(), scenario)
+}
+
+/// Like [`run_scenario`], with `faults` at their times since the start. The bootstrap begins after 300 ms.
+pub fn run_scenario_with_setup_faults(
+    seed: u64,
+    settings: Settings,
+    faults: Vec<(u64, Fault)>,
+    scenario: impl FnOnce(&mut World) -> Result<(), Violation>,
+) -> Report {
     leafsign_ledger::state::DELAYS_ANCHORS.set(settings.has_unanchored_prefix);
     let mut world = World::new(seed, settings);
+    world.delayed_faults = faults;
     world.place_in_regions();
     let result = trace::catch_panic(seed, || {
         world.set_up_cluster()?;

@@ -14,7 +14,7 @@ use leafsign_protocol::{Address, Appended, ConnectionId, Slot, encode};
 use super::call::{ADMIN_TOKEN, Answer, Request};
 use super::fault_kinds::Fault;
 use super::network::NodeId;
-use super::operator_state::{Reply, open_backup};
+use super::operator_state::{Reply, asks_for_repetition, open_backup};
 use super::report::{Property, Violation, ensure};
 use super::settings::{Build, choose};
 use super::workload::{MAIN_KEY, TEAM, create_key_request};
@@ -49,6 +49,11 @@ impl World {
     /// Continues the latest backup into a new one, and returns whether it is finished.
     pub fn take_backup(&mut self) -> Result<bool, Violation> {
         let slot = self.choose_running_slot();
+        self.take_backup_from(slot)
+    }
+
+    /// Like [`Self::take_backup`], from `slot` and not from a random replica.
+    pub fn take_backup_from(&mut self, slot: Slot) -> Result<bool, Violation> {
         let mut directory =
             self.operator.backups.last().map(MemoryFileSystem::deep_copy).unwrap_or_default();
         let mut backup = open_backup(&directory);
@@ -126,6 +131,12 @@ impl World {
         if matches!(&reply, Err(OperatorError::Refused(cause)) if cause.contains("used twice")) {
             self.operator.refused_generation = request.generation.0;
         }
+        // The simulated operator cannot rule out that the stores were rolled back.
+        if matches!(&reply, Err(OperatorError::Refused(cause)) if cause.contains("used no leaf yet"))
+        {
+            self.checker.count_event("skipped_unused_generations");
+            return self.prepare_restore(RestoreRequest { take_over: true, ..request });
+        }
         Ok(reply.map(|reply| {
             let OperatorReply::RecoveryPlan(plan) = reply else {
                 panic!("a prepared restore has no plan: {reply:?}")
@@ -170,10 +181,13 @@ impl World {
             return Ok(Err(error));
         }
         let description = format!("{:.70}", format!("{request:?}"));
+        self.operator.cold_start_slot =
+            matches!(request, OperatorRequest::PrepareRestore(_)).then_some(slot);
         self.send_to_replica(slot, request);
         self.run_until(REPLY_TIMEOUT_MS, |world| {
             world.operator.reply.is_some() || find_process_id(world) != Some(process_id)
         })?;
+        self.operator.cold_start_slot = None;
         let reply = self.operator.reply.take().unwrap_or(Err(unavailable));
         // A replica that redirects has not used its stores.
         if let Err(OperatorError::Redirect(_)) = reply {
@@ -183,6 +197,21 @@ impl World {
             && !self.list_outdated_slots().is_empty();
         tracing::info!(%slot, self.operator.works_on_copies, error = ?reply.as_ref().err(), "operator: {description}");
         Ok(reply)
+    }
+
+    /// Sends `request` to `slot`, and again at once while its reply asks for that.
+    pub fn repeat_request(
+        &mut self,
+        slot: Slot,
+        request: OperatorRequest,
+    ) -> Result<Reply, Violation> {
+        let deadline_ms = self.now_ms + RETRY_TIMEOUT_MS;
+        loop {
+            match self.call_replica(slot, request.clone())? {
+                reply if asks_for_repetition(&reply) && self.now_ms < deadline_ms => {}
+                reply => return Ok(reply),
+            }
+        }
     }
 
     pub(super) fn set_up_cluster(&mut self) -> Result<(), Violation> {
@@ -392,7 +421,7 @@ impl World {
     ) -> Result<(Slot, Reply), Violation> {
         let (mut slot, deadline_ms) = (self.choose_running_slot(), self.now_ms + RETRY_TIMEOUT_MS);
         loop {
-            slot = match self.call_replica(slot, request.clone())? {
+            slot = match self.repeat_request(slot, request.clone())? {
                 Err(OperatorError::Redirect(coordinator)) if self.now_ms < deadline_ms => {
                     coordinator
                 }

@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use leafsign_ledger::backup::Backup;
 use leafsign_ledger::storage::MemoryFileSystem;
-use leafsign_protocol::decode;
-use leafsign_protocol::operator::{OperatorError, OperatorReply, OperatorReplyFrame};
+use leafsign_protocol::operator::{
+    OperatorError, OperatorFrame, OperatorReply, OperatorReplyFrame, OperatorRequest,
+};
+use leafsign_protocol::{Slot, decode, encode};
 
 /// The reply to a command; a lost process makes it `Unavailable`.
 pub type Reply = Result<OperatorReply, OperatorError>;
@@ -38,6 +41,10 @@ pub struct Operator {
     pub refused_generation: u8,
     pub are_teams_suspended: bool,
     pub backups: Vec<MemoryFileSystem>,
+    /// The replica whose reply to a cold start's request is awaited.
+    pub cold_start_slot: Option<Slot>,
+    /// The latest cold start whose result the operator does not wait for.
+    pub background_request: Option<OperatorRequest>,
     pub sequence: u64,
     pub reply: Option<Reply>,
 }
@@ -47,11 +54,16 @@ impl Operator {
         Self { store_sets: vec![store_set], ..Self::default() }
     }
 
-    pub fn receive_frame(&mut self, frame: &[u8]) {
+    /// Returns the frame that repeats [`Self::background_request`], if the reply asks for that.
+    pub fn receive_frame(&mut self, frame: &[u8]) -> Option<Bytes> {
         let frame: OperatorReplyFrame = decode(frame).expect("a replica sends valid frames");
         if frame.sequence == self.sequence {
             self.reply = Some(frame.result);
+            return None;
         }
+        let is_repeated = frame.sequence == 0 && asks_for_repetition(&frame.result);
+        let request = self.background_request.clone().filter(|_| is_repeated)?;
+        Some(encode(&OperatorFrame { sequence: 0, request }))
     }
 
     pub fn get_backup_count(&self) -> usize {
@@ -61,6 +73,11 @@ impl Operator {
     pub fn open_backup(&self, index: usize) -> Backup {
         open_backup(&self.backups[index])
     }
+}
+
+/// Returns whether a cold start has ended at an object that it had not read before its request (H13).
+pub fn asks_for_repetition(reply: &Reply) -> bool {
+    matches!(reply, Err(OperatorError::Unavailable(cause)) if cause.contains("must be repeated"))
 }
 
 pub fn open_backup(directory: &MemoryFileSystem) -> Backup {

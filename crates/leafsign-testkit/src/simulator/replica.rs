@@ -10,7 +10,7 @@ use leafsign_ledger::backup::{DirectoryStore, attach_backup};
 use leafsign_ledger::consensus::Entry;
 use leafsign_ledger::disk::{Disk, mark_damaged};
 use leafsign_ledger::replica::{Action, Input, Now, Replica};
-use leafsign_ledger::reservations::{StoreRequest, StoreResponse};
+use leafsign_ledger::reservations::{StoreOperation, StoreRequest, StoreResponse};
 use leafsign_ledger::storage::{Archive, FileSystem, MemoryFileSystem};
 use leafsign_ledger::work::{ApplyTask, LogTask, Task};
 use leafsign_ledger::{ReplicaConfig, ReplicaError};
@@ -83,8 +83,8 @@ pub struct Memory {
     pub replica: Replica,
     pub config: ReplicaConfig,
     inputs: Vec<Input>,
-    /// The deadline of each operation in flight, by its sequence.
-    store_operations: BTreeMap<u64, Duration>,
+    /// Each operation in flight with its deadline, by its sequence.
+    store_operations: BTreeMap<u64, (StoreRequest, Duration)>,
     is_terminating: bool,
     last_now: Now,
     /// The kernel's generator is in a snapshot too, so a resumed process repeats its random bytes.
@@ -338,7 +338,7 @@ impl Process {
             }
             Action::Store(request) => {
                 let deadline = self.memory.last_now.monotonic + request.timeout;
-                self.memory.store_operations.insert(request.sequence, deadline);
+                self.memory.store_operations.insert(request.sequence, (request.clone(), deadline));
                 output.store_requests.push(request);
             }
             Action::Metrics(_) => {}
@@ -348,6 +348,11 @@ impl Process {
 }
 
 impl Memory {
+    pub fn list_pending_writes(&self) -> impl Iterator<Item = &StoreRequest> {
+        let requests = self.store_operations.values().map(|(request, _)| request);
+        requests.filter(|request| matches!(request.operation, StoreOperation::Write { .. }))
+    }
+
     /// Returns whether the replica is about to see a gap in its clocks.
     fn record_clocks(&mut self, now: Now) -> bool {
         let earlier = std::mem::replace(&mut self.last_now, now);
@@ -357,7 +362,9 @@ impl Memory {
     }
 
     fn expire_store_operations(&mut self, now: Duration) {
-        for (sequence, _) in self.store_operations.extract_if(.., |_, deadline| *deadline <= now) {
+        for (sequence, _) in
+            self.store_operations.extract_if(.., |_, (_, deadline)| *deadline <= now)
+        {
             let result = Err("no answer within the timeout".into());
             self.inputs.push(Input::Store(StoreResponse { sequence, result }));
         }

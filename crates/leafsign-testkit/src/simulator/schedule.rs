@@ -138,6 +138,7 @@ const COPY_KINDS: &[Kind] = &[
     (20, Schedule::generate_restore_on_old_stores),
     (100, |schedule, world| schedule.generate_interrupted_change(world, true)),
     (25, Schedule::generate_clones),
+    (40, Schedule::await_cold_start),
     (15, |schedule, world| {
         let source = CopySource::DiskWithOldClock(schedule.choose_snapshot(world)?);
         let slots = vec![schedule.choose_slot(world)];
@@ -180,6 +181,7 @@ const GENERATION_KINDS: &[Kind] = &[
         schedule.generate_revert(world, nodes).filter(|_| world.split.is_none())
     }),
     (40, |schedule, world| schedule.generate_clock_jump(world, 8000)),
+    (40, Schedule::await_cold_start),
 ];
 
 /// The rollback of one store of three, with any disks, which no limit excuses (H10).
@@ -212,6 +214,8 @@ pub struct Schedule {
     next_snapshot_ms: u64,
     /// A snapshot that was taken in order to be restored soon.
     pending_rollback: Option<usize>,
+    /// Whether a write of the next cold start gets a snapshot, which resumes later.
+    awaits_cold_start: bool,
     /// The later steps of a fault, each with its time.
     queued_faults: Vec<(u64, Fault)>,
     altered_slot: Option<Slot>,
@@ -236,6 +240,7 @@ impl FaultSource for Schedule {
             let fault = generate(self, world);
             self.queued_faults.extend(fault.map(|fault| (world.now_ms, fault)));
         }
+        self.save_cold_start(world);
         let now_ms = world.now_ms;
         for (_, fault) in self.queued_faults.extract_if(.., |(due_ms, _)| *due_ms <= now_ms) {
             // A move would give both clusters one configuration.
@@ -285,11 +290,35 @@ impl Schedule {
             next_fault_ms: period_ms.start + rng.u64(..2000),
             next_snapshot_ms: period_ms.start,
             pending_rollback: None,
+            awaits_cold_start: false,
             queued_faults: Vec::new(),
             altered_slot: None,
             is_operator_careless,
             end_ms: period_ms.end,
             rng,
+        }
+    }
+
+    fn await_cold_start(&mut self, _: &World) -> Option<Fault> {
+        self.awaits_cold_start = true;
+        None
+    }
+
+    /// Takes a snapshot while the coordinator of a cold start writes, and resumes it later (H13).
+    fn save_cold_start(&mut self, world: &mut World) {
+        let Some(slot) = world.operator.cold_start_slot.filter(|_| self.awaits_cold_start) else {
+            return;
+        };
+        let process = world.replicas[&NodeId::Replica(slot)].process.as_ref();
+        if process.is_some_and(|it| it.memory.list_pending_writes().next().is_some())
+            && self.rng.u8(..4) == 0
+        {
+            self.awaits_cold_start = false;
+            let (snapshot, lag_duration_ms) = (world.snapshots.len(), self.rng.u64(..4000));
+            world.inject_fault(Fault::TakeSnapshot);
+            world.checker.count_event("resumed_cold_starts");
+            let fault = Fault::ResendStoreWrites { slots: vec![slot], snapshot, lag_duration_ms };
+            self.queued_faults.push((world.now_ms + self.rng.u64(..6000), fault));
         }
     }
 

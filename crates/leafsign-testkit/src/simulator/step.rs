@@ -173,7 +173,9 @@ impl World {
             trace::set_context(now_ms, Some(NodeId::Store(store_index)));
             tracing::debug!(?caller, "write {}", address.name);
             let content = store.read_object(address.name);
-            if is_creation && !store.creations.insert((process_id, sequence)) {
+            // A placeholder reads as missing, however often it is created.
+            let is_placeholder = matches!(content, Content::Missing);
+            if is_creation && !is_placeholder && !store.creations.insert((process_id, sequence)) {
                 self.record_recreated_object(store_index);
             }
             if let Content::Head(head) = &content
@@ -181,7 +183,7 @@ impl World {
             {
                 self.checker.stores.record_proxy_write(now_ms, store_index, head);
             }
-            self.checker.check_store_write(now_ms, store_index, content)?;
+            self.checker.check_store_write(now_ms, store_index, address.name, content)?;
         }
         if self.rng.u8(..100) < degradation.lost_reply_percent {
             result = Err("the connection was closed before the reply".into());
@@ -241,12 +243,26 @@ impl World {
             self.route_replica_frame(node, address, priority, frame)?;
         }
         for request in output.store_requests {
-            let to = NodeId::Store(parse_store_index(&request.address.url));
-            let packet =
-                Packet { from: node, to, payload: Payload::StoreRequest { process_id, request } };
-            self.network.send_packet(now_ms + self.settings.step_ms, packet);
+            self.send_store_request(node, process_id, request);
         }
         output.exit.map_or(Ok(()), |result| self.handle_replica_exit(node, result))
+    }
+
+    /// Sends the pending writes of a resumed process. Its original may have sent them too.
+    pub(super) fn resend_store_writes(&mut self, node: NodeId) {
+        let Some(process) = &self.replicas[&node].process else { return };
+        let process_id = process.id;
+        for request in Vec::from_iter(process.memory.list_pending_writes().cloned()) {
+            let store = &mut self.stores[parse_store_index(&request.address.url)];
+            store.creations.insert((process_id, request.sequence));
+            self.send_store_request(node, process_id, request);
+        }
+    }
+
+    fn send_store_request(&mut self, from: NodeId, process_id: u64, request: StoreRequest) {
+        let to = NodeId::Store(parse_store_index(&request.address.url));
+        let packet = Packet { from, to, payload: Payload::StoreRequest { process_id, request } };
+        self.network.send_packet(self.now_ms + self.settings.step_ms, packet);
     }
 
     fn route_replica_frame(
@@ -268,7 +284,9 @@ impl World {
                 (indexes.map(NodeId::Signer).collect(), connection)
             }
             Address::Operator(_) => {
-                self.operator.receive_frame(&frame);
+                if let Some(repetition) = self.operator.receive_frame(&frame) {
+                    self.get_replica(from).receive_frame(address, &repetition);
+                }
                 return Ok(());
             }
         };

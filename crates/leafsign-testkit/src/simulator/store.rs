@@ -108,7 +108,8 @@ impl Store {
 
     pub fn read_object(&self, name: ObjectName) -> Content {
         let bytes = self.objects.get(&name);
-        bytes.map_or(Content::Missing, |bytes| KEY_ENCRYPTION_KEY.decode_object(name, bytes))
+        let content = bytes.map(|bytes| KEY_ENCRYPTION_KEY.decode_object(name, bytes));
+        content.map_or(Content::Missing, Content::hide_placeholder)
     }
 
     pub fn read_record(&self) -> Option<Arc<StoreRecord>> {

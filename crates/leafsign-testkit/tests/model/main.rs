@@ -17,6 +17,7 @@ mod migration;
 mod partial_copies;
 mod records;
 mod regions;
+mod resumed_attempts;
 mod skip_cost;
 mod store_changes;
 mod witnesses;

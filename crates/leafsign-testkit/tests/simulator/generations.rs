@@ -280,7 +280,7 @@ fn accepts_a_number_that_is_too_high_and_later_a_lower_unused_one() {
 
 #[test]
 fn repeats_an_interrupted_recovery_with_its_number() {
-    // The first delays end it within the claims of the heads and of the records.
+    // The first delays end it before or within the writes of the placeholders.
     for delay_ms in (0..150).step_by(10).chain([3000]) {
         let report = run_scenario(delay_ms, create_settings(), |world| {
             keep_signing(world, 500)?;

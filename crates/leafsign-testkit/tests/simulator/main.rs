@@ -24,6 +24,7 @@ mod mutants;
 mod old_stores;
 mod prefix;
 mod regressions;
+mod resumed_commands;
 mod returning_replica;
 mod reverted_leader;
 mod reviews;
@@ -70,6 +71,7 @@ fn keeps_the_promises_under_random_faults() {
         "replayed_store_responses",
         "replica_stopped_by_disk_fault",
         "replica_stopped_by_divergence",
+        "resumed_cold_starts",
         "revocations",
         "second_clusters",
         "signatures.recovered_key",

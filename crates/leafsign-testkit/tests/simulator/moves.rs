@@ -286,12 +286,17 @@ fn restores_while_a_store_refuses_the_head_of_the_coordinator() {
 fn names_the_coordinator_s_store_if_the_other_replicas_are_no_majority() {
     assert_passes(&create_settings(), |world| {
         lose_disks_during_move(world)?;
-        refuse_writes(world, vec![3], FAULT_DURATION_MS);
         kill(world, vec![NodeId::Replica(Slot(2))], FAULT_DURATION_MS);
         world.run_for(6000)?;
         let mut request = world.create_restore_request();
         request.abandoned_replicas.0.push(Slot(2).to_string());
         let request = OperatorRequest::PrepareRestore(request);
+        let reply = world.call_replica(Slot(0), request.clone())?;
+        assert!(
+            reply.expect_err("it writes placeholders").to_string().contains("must be repeated")
+        );
+        refuse_writes(world, vec![3], FAULT_DURATION_MS);
+        world.run_for(200)?;
         // Only the first claim shows that the store refuses writes.
         for expected in ["has changed or failed", "cannot claim its head"] {
             let reply = world.call_replica(Slot(0), request.clone())?;

@@ -262,7 +262,7 @@ fn keeps_its_disk_if_the_source_of_a_catch_up_has_a_misplaced_binding() {
         isolate(world, vec![NodeId::Replica(slots[2])], 8000);
         world.run_for(2000)?;
         sign(world, MAIN_KEY)?;
-        take_backup(world)?;
+        assert!(world.take_backup_from(slots[0])?, "the backup did not finish");
         for &slot in &slots[..2] {
             world.misplace_binding(slot, 3).unwrap();
             world.rebuild_archive_indexes(slot);

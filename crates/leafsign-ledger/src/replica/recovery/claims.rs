@@ -183,6 +183,19 @@ impl ClaimedStores {
         heads.find_head().filter(|_| !is_failing(objects, &heads))
     }
 
+    /// Gives each object that `claim` would create a placeholder, all at once, so that one more attempt
+    /// suffices. Returns whether each of them exists or fails.
+    pub fn reserve_objects(&self, now: Duration, objects: &mut Objects, claim: &Claim) -> bool {
+        let records = self.records.list_stores().filter(|_| claim.creates_records);
+        let mut is_reserved = true;
+        for address in self.heads.values().chain(records.map(|(_, address)| address)) {
+            objects.refresh_object(now, address, 0, Duration::MAX);
+            is_reserved &= !objects.reserve_object(now, address, claim.record.origin)
+                || objects.find_error(address).is_some();
+        }
+        is_reserved
+    }
+
     /// `entropy` must differ for each call.
     pub fn claim_heads(
         &self,

@@ -3,6 +3,8 @@
 //! The replica with the highest log coordinates. It reads the stores and checks the conditions of
 //! the recovery, claims the heads and then the records, reads them again, and checks once more. The
 //! epoch's first entry makes the claimed heads the voters, so plain Raft commits it or loses it whole.
+//!
+//! A memory snapshot can resume an attempt at any step, so every write passes its [`WriteGuard`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,8 +25,9 @@ use crate::consensus::{Log, is_majority};
 use crate::migration::fence::FenceReport;
 use crate::replica::io::Now;
 use crate::replica::marks::Marks;
+use crate::replica::peers::Peers;
 use crate::replica::seal_cause::{Loss, SealCause};
-use crate::reservations::{Head, Objects, StorePlacement, StoreRecord};
+use crate::reservations::{Head, Objects, StorePlacement, StoreRecord, WriteGuard};
 use crate::state::LedgerState;
 use crate::timing::{
     HEAD_IDLE_TIMEOUT, HEAD_READ_INTERVAL, NODE_TIMEOUT, OPERATOR_TIMEOUT, STEP_TIMEOUT,
@@ -70,6 +73,7 @@ pub struct ColdStartContext<'a> {
     pub nodes: NodeReport,
     /// The heads with which the answering peers can vote.
     pub peer_heads: Vec<Head>,
+    pub peers: &'a Peers,
 }
 
 #[derive(Debug)]
@@ -87,6 +91,10 @@ struct Attempt {
     started_at: Now,
     /// The highest epoch that the stores had shown before the request, if they had been read.
     known_epoch: Option<Epoch>,
+    /// Of this replica's first status report after the request.
+    first_counter: u64,
+    /// `None` during a step, when [`Objects`] has it.
+    write_guard: Option<WriteGuard>,
     /// The epoch whose history has logged the replicas of the attempt.
     replicas_epoch: Epoch,
     kept: Option<Arc<KeptHistory>>,
@@ -100,6 +108,8 @@ struct Attempt {
 enum Step {
     /// From this sequence on.
     Reading(u64),
+    /// With the fence that follows.
+    Reserving(Claim, Option<Box<Fencing>>),
     /// It precedes the claim, which replaces the objects that name the former stores.
     Fencing(Claim, Box<Fencing>),
     ClaimingHeads(Claim),
@@ -219,7 +229,7 @@ impl ColdStart {
     /// epoch, as the history of `replicas_epoch` has logged them.
     pub fn start_attempt(
         &mut self,
-        _coordinator: VerifiedCoordinator,
+        coordinator: VerifiedCoordinator,
         started_at: Now,
         objects: &Objects,
         caller: Caller,
@@ -237,6 +247,8 @@ impl ColdStart {
         self.set_replicas(config);
         self.stores.needs_previous_stores = recovery.needs_previous_stores();
         self.attempt = Some(Attempt {
+            first_counter: coordinator.get_next_counter(),
+            write_guard: Some(objects.create_write_guard(recovery.takes_over())),
             recovery,
             caller,
             started_at,
@@ -268,7 +280,7 @@ impl ColdStart {
         let (caller, slot, slots) = (attempt.caller, self.config.slot, self.config.slots);
         context.nodes.slots = slots;
         context.nodes.participants.retain(|report| slots.contains(report.id.slot));
-        let error = match self.advance_step(&mut attempt, &mut context) {
+        let error = match self.advance_guarded_step(&mut attempt, &mut context) {
             Ok(Some(event)) => {
                 self.attempt =
                     Some(attempt).filter(|attempt| matches!(attempt.step, Step::Prepared(_)));
@@ -281,7 +293,7 @@ impl ColdStart {
             Err(AttemptError::Failed(error)) => return Some(ColdStartEvent::Failed(error)),
             _ if matches!(attempt.step, Step::Prepared(_)) => return None,
             Ok(None) | Err(AttemptError::Pending) => {
-                format!("{slot} is still waiting for its log or the stores.")
+                format!("{slot} is still waiting for its log, its peers or the stores.")
             }
             Err(AttemptError::Unavailable(cause)) => cause,
             Err(AttemptError::Refused(error)) if error.needs_stores() => error.to_string(),
@@ -293,6 +305,25 @@ impl ColdStart {
         let errors: String =
             self.stores.list_errors(context.objects).into_iter().map(describe_store).collect();
         Some(ColdStartEvent::Answer(caller, Err(OperatorError::Unavailable(error + &errors))))
+    }
+
+    fn advance_guarded_step(
+        &mut self,
+        attempt: &mut Attempt,
+        context: &mut ColdStartContext<'_>,
+    ) -> Result<Option<ColdStartEvent>, AttemptError> {
+        let mut guard = attempt.write_guard.take().expect("no step is running");
+        guard.nonce = context.now.derive_nonce(context.now.entropy);
+        context.objects.replace_write_guard(Some(guard));
+        let result = self.advance_step(attempt, context);
+        attempt.write_guard = context.objects.replace_write_guard(None);
+        match attempt.write_guard.as_ref().and_then(WriteGuard::find_refused_address) {
+            Some(address) => Err(AttemptError::Unavailable(format!(
+                "`{}` in {} has changed since the request, so the request must be repeated.",
+                address.name, address.url
+            ))),
+            None => result,
+        }
     }
 
     fn advance_step(
@@ -311,8 +342,14 @@ impl ColdStart {
         loop {
             attempt.step = match attempt.step.clone() {
                 Step::Reading(sequence) => {
+                    let is_dry_run =
+                        matches!(attempt.recovery, Recovery::Restore { is_dry_run: true, .. });
+                    if !is_dry_run {
+                        self.stores.read_objects(now, context.objects, sequence, Duration::MAX);
+                        check_current_outage(context, attempt.first_counter)?;
+                    }
                     let (report, plan) = self.plan_attempt(attempt, context, sequence, None)?;
-                    if let Recovery::Restore { is_dry_run: true, .. } = attempt.recovery {
+                    if is_dry_run {
                         let reply = OperatorReply::RecoveryPlan(Box::new(plan.description));
                         return Ok(Some(ColdStartEvent::Answer(attempt.caller, Ok(reply))));
                     }
@@ -325,8 +362,14 @@ impl ColdStart {
                     self.check_idle_stores(now, &attempt.recovery, &report.stores)?;
                     let fencing = self.create_fencing(attempt, &report.stores, sequence);
                     let claim = self.create_claim(context, plan, report.stores)?;
+                    Step::Reserving(claim, fencing.map(Box::new))
+                }
+                Step::Reserving(claim, fencing) => {
+                    if !self.stores.reserve_objects(now, context.objects, &claim) {
+                        return Err(AttemptError::Pending);
+                    }
                     match fencing {
-                        Some(fencing) => Step::Fencing(claim, fencing.into()),
+                        Some(fencing) => Step::Fencing(claim, fencing),
                         None => Step::ClaimingHeads(claim),
                     }
                 }
@@ -594,6 +637,28 @@ impl RecoveryError {
                 | Self::UnfinishedChange { are_stores_empty: false, .. }
         )
     }
+}
+
+/// Checks that the statuses which show the outage were sent after this replica's report `first_counter`.
+/// The command can have resumed from the same snapshot as this replica, with its old statuses (H13).
+fn check_current_outage(
+    ColdStartContext { now, peers, nodes, .. }: &ColdStartContext<'_>,
+    first_counter: u64,
+) -> Result<(), AttemptError> {
+    if is_mutant!(ClaimsOnOldStatuses) {
+        return Ok(());
+    }
+    if peers.list_statuses(now.monotonic).any(|status| status.is_committing) {
+        return Err(AttemptError::Unavailable("the ledger commits entries again.".into()));
+    }
+    let is_current = |slot| {
+        slot == nodes.slot || peers.find_peer(slot).is_some_and(|it| it.has_echoed(first_counter))
+    };
+    let current_count = nodes.participants.iter().filter(|it| is_current(it.id.slot)).count();
+    // `check_replicas` refuses too few participants.
+    let is_complete =
+        current_count == nodes.participants.len() || is_majority(current_count, nodes.slots.len());
+    is_complete.then_some(()).ok_or(AttemptError::Pending)
 }
 
 fn describe_store((url, error): (String, String)) -> String {

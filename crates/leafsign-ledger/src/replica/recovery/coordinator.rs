@@ -23,11 +23,22 @@ pub struct CoordinatorCheck<'a> {
     pub outage_duration: Option<Duration>,
     /// A sentence with a leading space, or empty.
     pub missing_replicas: String,
+    /// Of this replica's next status report.
+    pub next_counter: u64,
 }
 
 /// Shows that no group commits, that a majority answers, and that this replica has its highest log.
 #[derive(Debug)]
-pub struct VerifiedCoordinator(());
+pub struct VerifiedCoordinator {
+    next_counter: u64,
+}
+
+impl VerifiedCoordinator {
+    /// Returns the counter of this replica's first status report after the check.
+    pub fn get_next_counter(&self) -> u64 {
+        self.next_counter
+    }
+}
 
 impl Participants {
     pub fn new<'a>(
@@ -91,7 +102,7 @@ impl CoordinatorCheck<'_> {
         } else if coordinator != self.config.slot {
             Err(OperatorError::Redirect(coordinator))
         } else {
-            Ok(VerifiedCoordinator(()))
+            Ok(VerifiedCoordinator { next_counter: self.next_counter })
         }
     }
 }
@@ -121,6 +132,7 @@ mod tests {
             is_committing: false,
             outage_duration: Some(config.timing.get_commit_timeout()),
             missing_replicas: String::new(),
+            next_counter: 0,
         }
     }
 

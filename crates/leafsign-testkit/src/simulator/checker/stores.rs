@@ -166,12 +166,25 @@ impl Checker {
         &mut self,
         now_ms: u64,
         store_index: usize,
+        name: ObjectName,
         content: Content,
     ) -> Result<(), Violation> {
         match content {
             Content::Record(record) => self.check_record(store_index, record),
             Content::Head(head) => self.check_head(now_ms, store_index, head),
             Content::Redirect(redirect) => self.check_redirect(store_index, &redirect),
+            Content::Missing => {
+                self.count_event("placeholders");
+                let has_object = match name {
+                    ObjectName::Record => self.stores.records.contains_key(&store_index),
+                    ObjectName::Head(slot) => {
+                        self.stores.heads.contains_key(&(store_index, Slot(slot)))
+                    }
+                };
+                ensure(!has_object, Property::Reservation, || {
+                    format!("a placeholder replaced `{name}` in store {store_index}")
+                })
+            }
             content => panic!("a replica wrote {content:?}"),
         }
     }
