@@ -284,23 +284,29 @@ fn trusts_the_stores_with_a_backup_from_after_the_recovery_from_a_seal() {
     assert_eq!(list_suspect_names(&statuses)[..2], [MAIN_KEY, IDLE_KEY]);
 }
 
-/// The sealed stores return afterwards. They stop neither the new generation, nor refuse it a leaf.
+/// The sealed stores return after the generation has started, and must then make the keys suspect.
 #[test]
-fn shows_limit_of_a_seal_in_unreachable_stores() {
-    let suspect_names = run_to_result(|world| {
+#[should_panic(expected = "known issue: a generation forgets the seal in its unreachable stores")]
+fn known_issue_suspects_the_keys_once_the_sealed_stores_return() {
+    let statuses = run_to_result(|world| {
         diverge_after_backup(world)?;
         wait_for_seal(world)?;
         isolate(world, (0..3).map(NodeId::Store).collect(), 120_000);
         world.configure_stores(2);
         replace_all_disks(world, UNSEALED_BACKUP)?;
-        let suspect_names = recover_and_list_suspects(world)?;
+        assert_eq!(recover_and_list_suspects(world)?, [""; 0]);
         world.end_faults();
-        keep_signing(world, 15_000)?;
+        assert!(try_sign_with_key_within(world, MAIN_KEY, 1000)?, "generation 1 does not sign");
+        crate::seals::assert_no_seal(world, 15_000)?;
+        let statuses = list_key_statuses(world)?;
         replace_disks(world, 0, UNSEALED_BACKUP)?;
         assert_refused(restore_on_intact_stores(world)?, "--generation");
-        Ok(suspect_names)
+        Ok(statuses)
     });
-    assert_eq!(suspect_names, [""; 0]);
+    assert!(
+        list_suspect_names(&statuses).contains(&MAIN_KEY),
+        "known issue: a generation forgets the seal in its unreachable stores"
+    );
 }
 
 fn count_suspect_seals(world: &World) -> u64 {
@@ -419,11 +425,11 @@ fn is_sealed_after_restore(prepare_stores: Scenario) -> bool {
     })
 }
 
-/// Each restore claims a head above the lost mark, or none. It then has the same inputs as after a
-/// history that passed that mark, and refusing would cost a generation in every ordinary restore.
+/// An election or a restore has jumped over the lost mark, and could note that in the records.
 #[test]
-fn shows_limit_of_a_restore_that_covers_the_mark_of_an_unnoticed_rollback() {
-    let scenarios: [Scenario; 9] = [
+#[should_panic(expected = "known issue: a later restore hides a rollback")]
+fn known_issue_seals_for_a_mark_that_a_restore_or_an_election_has_jumped_over() {
+    let scenarios: [Scenario; 6] = [
         recover_nothing_lost,
         restore_shared_backup,
         |world| restore_shared_backup(world).and_then(|()| restore_shared_backup(world)),
@@ -432,21 +438,31 @@ fn shows_limit_of_a_restore_that_covers_the_mark_of_an_unnoticed_rollback() {
             run_without_record_writes(world, |_| Ok(())).map(|()| delete_heads(world))
         },
         |world| {
-            run_without_record_writes(world, recover_nothing_lost).map(|()| delete_heads(world))
-        },
-        |world| {
             recover_nothing_lost(world)?;
             world.inject_fault(Fault::EraseDisks(vec![NodeId::Store(2)]));
             Ok(())
+        },
+        |world| {
+            recover_nothing_lost(world)?;
+            move_stores(world, 1)
+        },
+    ];
+    let results = scenarios.map(is_sealed_after_restore);
+    assert_eq!(results, [true; 6], "known issue: a later restore hides a rollback");
+}
+
+/// The election that jumped over the lost mark has reached no record, and no disk has it any more. The
+/// restore then has the same inputs as after a history that passed that mark.
+#[test]
+fn shows_limit_of_a_restore_that_covers_the_mark_of_an_unnoticed_rollback() {
+    let scenarios: [Scenario; 3] = [
+        |world| {
+            run_without_record_writes(world, recover_nothing_lost).map(|()| delete_heads(world))
         },
         |world| run_without_record_writes(world, recover_nothing_lost),
         |world| {
             run_without_record_writes(world, recover_nothing_lost)?;
             restore_shared_backup(world)
-        },
-        |world| {
-            recover_nothing_lost(world)?;
-            move_stores(world, 1)
         },
     ];
     for (index, prepare_stores) in scenarios.into_iter().enumerate() {
@@ -547,17 +563,21 @@ fn revert_memory_with_clock_gap(world: &mut World) -> Outcome {
     recover_nothing_lost(world)
 }
 
+/// The second history begins with a later term than the first one has had.
+#[test]
+#[should_panic(expected = "known issue: a later restore hides a rollback")]
+fn known_issue_seals_for_a_mark_in_a_term_that_the_stores_have_skipped() {
+    // The first revert follows the snapshot too soon for a clock gap.
+    let scenarios: [[Scenario; 2]; 2] =
+        [[restore_disks; 2], [|world| revert_memory(world, 0), revert_memory_with_clock_gap]];
+    let results = scenarios.map(is_sealed_after_two_histories);
+    assert_eq!(results, [true; 2], "known issue: a later restore hides a rollback");
+}
+
+/// Both histories stay in the snapshot's term, so the second one has an entry at the lost mark's position.
 #[test]
 fn shows_limit_of_a_lost_mark_whose_position_the_stores_passed() {
-    // The first revert follows the snapshot too soon for a clock gap.
-    let scenarios: [[Scenario; 2]; 3] = [
-        [restore_disks; 2],
-        [|world| revert_memory(world, 0), revert_memory_with_clock_gap],
-        [|world| revert_memory(world, 60_000); 2],
-    ];
-    for (index, pair) in scenarios.into_iter().enumerate() {
-        assert!(!is_sealed_after_two_histories(pair), "scenario {index}");
-    }
+    assert!(!is_sealed_after_two_histories([|world| revert_memory(world, 60_000); 2]));
 }
 
 /// `WITNESS` has a mark after `SHARED_BACKUP`, and is down for `absence_ms`, during `scenario` and a
