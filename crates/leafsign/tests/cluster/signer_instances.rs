@@ -128,6 +128,12 @@ fn invented_mark_stops_only_its_signer() {
         let warnings = status["warnings"].to_string();
         (warnings.contains("signer-1") && warnings.contains("unauthenticated mark")).then_some(())
     });
+    wait_until("the status is degraded for that signer", || {
+        let status = cluster.get_cluster_status();
+        (status["state"] == "degraded"
+            && status["advice"].as_str()?.contains("unauthenticated mark"))
+        .then_some(())
+    });
     let error = fixture.sign_on(1, "refused").unwrap_err().to_string();
     assert!(error.contains("lacks this signer's unauthenticated mark"), "{error}");
     fixture.sign_on(0, "other-signer").unwrap();

@@ -169,7 +169,15 @@ impl ClusterStatus {
             .map(|row| row.name.clone())
             .chain(absent_signers.map(|signer| signer.name.clone()))
             .collect();
-        let (state, advice) = assess_cluster(&replicas, &statuses, &signers, &stores);
+        let (state, advice) = match assess_cluster(&replicas, &statuses, &signers, &stores) {
+            // The mark may be the only sign that the other signers reuse leaves.
+            (State::Ready, _)
+                if let Some(row) = signer_rows.iter().find(|it| it.has_missing_mark) =>
+            {
+                (State::Degraded, row.describe_missing_mark())
+            }
+            assessment => assessment,
+        };
         let suspect_keys: BTreeSet<_> =
             statuses.iter().flat_map(|status| &status.suspect_keys).collect();
         let suspect_keys: Vec<_> = suspect_keys.into_iter().cloned().collect();
