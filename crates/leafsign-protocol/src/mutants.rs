@@ -114,6 +114,8 @@ pub enum Mutant {
     RestoresOnEarlierGeneration,
     /// A generation starts although the data, a node or a store shows that its number is used.
     RepeatsGeneration,
+    /// G2: the generation that has sealed the ledger does not count as used.
+    IgnoresGenerationOfSeal,
     /// The sectors of an existing key count as accepted before the records hold them.
     AcceptsSectorsBeforeWrite,
     /// A restore ignores the sectors that the records hold.

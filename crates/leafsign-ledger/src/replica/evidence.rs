@@ -67,6 +67,17 @@ impl ClusterEvidence {
     }
 }
 
+impl ObservedMarks {
+    /// Removes the facts about an abandoned generation. They outrank those of this one, and would hide them.
+    pub fn remove_abandoned(&mut self, header: &Header) {
+        self.answered.take_if(|answered| header.has_abandoned(answered.mark.epoch()));
+        self.last_restore.take_if(|epoch| header.has_abandoned(*epoch));
+        if header.has_abandoned(self.highest_epoch) {
+            self.highest_epoch = Epoch::default();
+        }
+    }
+}
+
 impl LocalHistory<'_> {
     /// `is_covered` returns whether a cold start has skipped the leaves used up to a position.
     pub fn judge_as_leader(

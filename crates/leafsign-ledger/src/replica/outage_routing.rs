@@ -40,6 +40,8 @@ impl Replica {
 
     /// Updates whether this replica may campaign (S7), and why no group commits if none does.
     pub(super) fn check_group(&mut self) {
+        self.peers.remove_abandoned_histories(&self.summary.header);
+        self.signers.remove_abandoned_marks(&self.summary.header);
         if self.is_committing() || !self.is_replicating() {
             self.gate.update_from_uptime();
             self.outage.end_outage();

@@ -154,6 +154,7 @@ impl Replica {
         self.raft.add_regions(&report.regions.0);
         self.raft.record_peer_entry(report.status.find_head().and_then(|head| head.mark));
         let outcome = self.peers.record_report(self.now.monotonic, own_id, report, clock_offset_ms);
+        self.peers.remove_abandoned_histories(&self.summary.header);
         if outcome.has_unsent_echo {
             self.gate.end_uptime();
         }

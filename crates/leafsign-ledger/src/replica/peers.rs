@@ -14,6 +14,7 @@ use super::messages::{
 };
 use super::witnesses::{WitnessChallenge, WitnessResponse};
 use crate::consensus::Jitter;
+use crate::state::Header;
 use crate::timing::{NODE_TIMEOUT, STATUS_INTERVAL};
 
 /// The round trip is the minimum of this many samples, a minute's worth: an overloaded link must
@@ -82,6 +83,15 @@ impl Peers {
     /// Forgets the peers outside `slots`.
     pub fn retain_slots(&mut self, slots: leafsign_protocol::SlotSet) {
         self.peers.retain(|slot, _| slots.contains(*slot));
+    }
+
+    /// Forgets the peers whose log is of an abandoned generation, and such marks of the others (G5).
+    pub fn remove_abandoned_histories(&mut self, header: &Header) {
+        self.peers.retain(|_, peer| {
+            let disk = &mut peer.report.status.disk;
+            disk.observed.remove_abandoned(header);
+            disk.last.is_none_or(|last| !header.has_abandoned(last.term.epoch))
+        });
     }
 
     pub fn find_peer(&self, slot: Slot) -> Option<&Peer> {

@@ -72,6 +72,8 @@ impl Replica {
             }
             _ => (check.verify_recovery(), self.known_replicas.get_slots()),
         };
+        let coordinator =
+            coordinator.and_then(|it| self.check_no_starting_epoch(&recovery).map(|()| it));
         let (config, replicas_epoch) =
             (self.create_cold_start_config(slots), self.get_replicas().epoch);
         let result = coordinator.and_then(|coordinator| match &mut self.phase {
@@ -91,6 +93,20 @@ impl Replica {
         match result {
             Ok(()) => actions.push(Action::Run(Task::Apply(ApplyTask::TakeSnapshot))),
             Err(error) => self.answer_caller(caller, Err(error), actions),
+        }
+    }
+
+    /// Makes the repetition of an interrupted command wait, while its generation can start by itself.
+    fn check_no_starting_epoch(&self, recovery: &Recovery) -> Result<(), OperatorError> {
+        let epoch = self.raft.get_log().get_last_ballot().term.epoch;
+        let generation = epoch.get_generation();
+        let is_starting =
+            generation > self.summary.header.epoch.get_generation() && self.outage.is_electable();
+        match is_starting && recovery.repeats_generation(epoch) {
+            true => Err(OperatorError::Unavailable(format!(
+                "generation {generation} is starting, and serves once the other replicas have copied the data"
+            ))),
+            false => Ok(()),
         }
     }
 

@@ -198,6 +198,9 @@ impl Replica {
         };
         let (key, log) = (&self.config.key_encryption_key, self.raft.get_log());
         let tagged_mark = details.as_ref().and_then(|details| details.tagged_mark);
+        // The mark of an abandoned generation stops only its signer, like an unauthenticated one (G5).
+        let tagged_mark =
+            tagged_mark.filter(|it| !self.summary.header.has_abandoned(it.mark.epoch()));
         let checked = CheckedEvidence::new(&evidence, tagged_mark, mark_time_ms, key, log);
         let is_ignored =
             checked.unauthenticated_mark.is_some() && !self.trusts_unauthenticated_marks();

@@ -13,7 +13,7 @@ use leafsign_protocol::operator::{
 use super::messages::ObservedMarks;
 use super::signer_evidence::CheckedEvidence;
 use super::witnesses::{WitnessChallenge, WitnessResponse};
-use crate::state::Sessions;
+use crate::state::{Header, Sessions};
 use crate::timing::NODE_TIMEOUT;
 
 #[derive(Clone, Debug, Default)]
@@ -138,6 +138,14 @@ impl Signers {
              \"A signer has a missing mark\" in docs/operating/recovery.md",
             signer.name.escape_debug()
         )))
+    }
+
+    /// See [`ObservedMarks::remove_abandoned`].
+    pub fn remove_abandoned_marks(&mut self, header: &Header) {
+        let connected =
+            self.connections.values_mut().map(|(_, connection)| &mut connection.observed);
+        let marks = connected.chain([&mut self.authentic, &mut self.reported]);
+        marks.for_each(|observed| observed.remove_abandoned(header));
     }
 
     pub fn remove_timed_out(&mut self, now: Duration) {

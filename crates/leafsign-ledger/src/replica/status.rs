@@ -124,6 +124,7 @@ impl Replica {
         let header = &self.summary.header;
         let records = self.stores.list_valid_records().map(|(_, record)| record);
         let owners = records.chain(self.stores.list_superseded_records()).map(|it| it.owner);
+        let owners = owners.chain(self.get_seal().map(|seal| seal.get_epoch()));
         let highest = owners.fold(self.merge_observed_marks().highest_epoch, Ord::max);
         Some(GenerationStatus {
             origin: header.origin?,

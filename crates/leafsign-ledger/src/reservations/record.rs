@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use aws_lc_rs::hmac;
 use bytes::Bytes;
-use leafsign_protocol::{Ballot, Epoch, Mark, ReplicaSet, SlotSet, decode, encode};
+use leafsign_protocol::{Appended, Ballot, Epoch, Mark, ReplicaSet, SlotSet, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::ceiling_id::CeilingId;
@@ -77,6 +77,10 @@ pub struct StoreRecord {
     /// restore in its generation. Read it with [`Self::find_lost_mark`].
     #[serde(skip)]
     pub lost_mark: Option<Mark>,
+    /// See [`Header::abandoned_generation`](crate::state::Header::abandoned_generation). No write lowers
+    /// it. Only format 3 has it, and only unless it is 0, so other records keep the bytes of release 0.5.0.
+    #[serde(skip)]
+    pub abandoned_generation: u8,
 }
 
 /// No write lowers a record's format.
@@ -277,6 +281,9 @@ impl StoreRecord {
                 ))
             }
         });
+        if self.format == RecordFormat::V3 && self.abandoned_generation > 0 {
+            bytes.extend_from_slice(&encode(&self.abandoned_generation));
+        }
         append_tag(&mut bytes, key);
         bytes.into()
     }
@@ -289,8 +296,9 @@ impl StoreRecord {
             (1, fields) => Ok(old_formats::decode_format_1(decode(fields)?, body)?),
             (2, fields) => Ok(old_formats::decode_format_2(decode(fields)?, body)?),
             (3, fields) => {
+                let (first_fields, Appended(abandoned_generation)) = decode(body)?;
                 let (keys, nonce, membership, resumed_epoch, head_urls, lost_mark, replicas_epoch) =
-                    decode(body)?;
+                    first_fields;
                 let record = Self {
                     keys,
                     nonce,
@@ -298,6 +306,7 @@ impl StoreRecord {
                     head_urls,
                     lost_mark,
                     replicas_epoch,
+                    abandoned_generation,
                     ..decode(fields)?
                 };
                 Ok(record.with_membership(&membership))

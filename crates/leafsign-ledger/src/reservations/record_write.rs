@@ -115,6 +115,8 @@ impl RecordWrite {
             {
                 record.format = stored.format.raise_to(&record.format);
                 record.lost_mark = record.lost_mark.max(stored.lost_mark);
+                record.abandoned_generation =
+                    record.abandoned_generation.max(stored.abandoned_generation);
                 record.keep_later_replicas(stored);
                 record.merge_key_chunks(&stored.keys);
             }
@@ -159,6 +161,7 @@ impl RecordWrite {
             replicas_epoch: value.replicas_epoch,
             successor_urls: value.successor_urls.clone(),
             lost_mark: stored.lost_mark.max(value.lost_mark),
+            abandoned_generation: stored.abandoned_generation.max(value.abandoned_generation),
             ..StoreRecord::clone(stored)
         };
         let mut record = record.with_membership(membership);

@@ -13,3 +13,14 @@ pub enum Seal {
     /// A store names this later leader, although a quorum still follows the earlier one.
     HigherBallot(Ballot),
 }
+
+impl Seal {
+    /// Returns the epoch of the other history.
+    pub fn get_epoch(self) -> Epoch {
+        match self {
+            Self::MissingMark(mark) => mark.epoch(),
+            Self::HigherOwner(epoch) => epoch,
+            Self::HigherBallot(ballot) => ballot.term.epoch,
+        }
+    }
+}

@@ -363,6 +363,7 @@ impl LedgerState {
                     self.set_sectors(key_index, sectors)?;
                 }
             }
+            Decision::AbandonGeneration(generation) => self.header.abandon_generation(generation),
             Decision::SetCoveredPosition(position) => {
                 self.recovery.covered_position = position;
             }

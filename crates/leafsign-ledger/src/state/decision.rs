@@ -196,6 +196,8 @@ pub enum Decision {
     ReleaseLeafHashes(Vec<SliceId>),
     /// Takes the upload, which has this wrongly built slice. Since cluster version 5.
     ArchiveLeafHashes(SliceId),
+    /// Raises [`super::Header::abandoned_generation`]. Since cluster version 6.
+    AbandonGeneration(u8),
 }
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
@@ -578,6 +580,7 @@ impl Decision {
             Self::SupplyCertificateHashes(_) | Self::AcceptLostRecords { .. } => 5,
             Self::ReleaseLeafHashes(_) | Self::ArchiveLeafHashes(_) => 5,
             Self::SetSectors(_) | Self::SetReplicaChanges { .. } => 5,
+            Self::AbandonGeneration(_) => 6,
         }
     }
 

@@ -4,13 +4,25 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use leafsign_protocol::audit::RestoreBoundary;
-use leafsign_protocol::{KeyId, LogPosition, TokenHash, is_mutant};
+use leafsign_protocol::{Epoch, KeyId, LogPosition, TokenHash, is_mutant};
 
 use super::check::{ApplyError, CheckFailure, ensure};
 use super::decision::{EpochCause, EpochStart, KeyIndex, Restore, Suspension};
 use super::records::Records;
 use super::teams::ADMIN_TEAM_ID;
-use super::{LedgerState, SectorState, Token};
+use super::{Header, LedgerState, SectorState, Token};
+
+impl Header {
+    /// Returns whether `epoch` is of a later generation that the operator has given up for this history (G5).
+    pub fn has_abandoned(&self, epoch: Epoch) -> bool {
+        (self.epoch.get_generation() + 1..=self.abandoned_generation)
+            .contains(&epoch.get_generation())
+    }
+
+    pub(super) fn abandon_generation(&mut self, generation: u8) {
+        self.abandoned_generation = self.abandoned_generation.max(generation);
+    }
+}
 
 impl LedgerState {
     /// Returns whether this history has skipped every leaf that another one had used by `position` (R1).

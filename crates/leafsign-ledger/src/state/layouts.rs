@@ -284,6 +284,7 @@ impl From<HeaderLayout> for Header {
             refusal_hash: layout.refusal_hash,
             last_backup: layout.last_backup,
             version_4_archive_len: 0,
+            abandoned_generation: 0,
         }
     }
 }

@@ -249,6 +249,8 @@ pub struct Header {
     pub last_backup: Option<(u64, u64)>,
     /// The archive's length when the cluster version rose to 5. Release 0.4.0 can read only those records.
     pub version_4_archive_len: u64,
+    /// The highest generation that had started elsewhere when a restore went on in an earlier one (G5).
+    pub abandoned_generation: u8,
 }
 
 /// The ledger's clocks and position at the entry being applied.

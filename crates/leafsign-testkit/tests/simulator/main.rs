@@ -39,6 +39,7 @@ mod slowest_request;
 mod stalls;
 mod store_responses;
 mod team_limits;
+mod unfinished_generations;
 mod unhealthy_leaders;
 
 use leafsign_testkit::simulator::{run_seed, run_seeds};

@@ -48,11 +48,27 @@ fn restore_waits_for_the_copies_until_its_timeout() {
     check_admin_token(&fixture, &fixture.run_shell(&format!("{RECOVER} --timeout 140")));
 }
 
+/// The copies take over 25 s.
+#[test]
+fn restore_outlasts_its_timeout_while_the_copies_advance() {
+    let (fixture, _network) = start_restored_cluster(create_builder());
+    check_admin_token(&fixture, &fixture.run_shell(&format!("{RECOVER} --timeout 15")));
+}
+
 #[test]
 fn restore_that_times_out_prints_its_admin_token() {
     let (fixture, _network) = start_restored_cluster(create_builder());
-    let error =
-        fixture.find_error(&format!("{RECOVER} --timeout 15")).expect("the copies take over 25 s");
+    let (cluster, command) = (&fixture.cluster, format!("{RECOVER} --timeout 15"));
+    let (process, peers) =
+        (cluster.spawn_command(command.split(' ').skip(1)), &cluster.ledgers[1..]);
+    wait_until("a peer copies the archive", || {
+        peers[0].read_log().contains("copying the archive").then_some(())
+    });
+    peers.iter().for_each(Node::kill);
+    wait_until("the command has stopped waiting", || process.get_exit_status());
+    let error = process.read_log();
+    assert!(error.contains("has made no progress"), "{error}");
+    peers.iter().for_each(Node::start);
     check_admin_token(&fixture, &error);
 }
 

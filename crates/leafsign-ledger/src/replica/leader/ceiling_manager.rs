@@ -292,6 +292,7 @@ impl CeilingManager {
             replicas_epoch: summary.find_replicas().map(|it| it.epoch).unwrap_or_default(),
             format: RecordFormat::from_cluster_version(summary.header.cluster_version),
             lost_mark: state.recovery.lost_mark,
+            abandoned_generation: header.abandoned_generation,
             ..self.record.clone()
         };
         let next_sequence = context.stores.get_objects().get_next_sequence();

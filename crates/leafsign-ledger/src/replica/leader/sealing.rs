@@ -28,9 +28,11 @@ impl Sealing {
     }
 
     /// A mark of a later generation stops this history too, but shows no reuse, since that
-    /// generation has other leaves.
+    /// generation has other leaves. One of an abandoned generation stops only its node (G5).
     pub fn suspect_rollback(&mut self, state: &LedgerState, seal: Seal) {
-        if self.is_active(state) {
+        if self.is_active(state)
+            || matches!(seal, Seal::MissingMark(mark) if state.header.has_abandoned(mark.epoch()))
+        {
             return;
         }
         tracing::warn!(?seal, "the leader has evidence of another history");

@@ -271,6 +271,9 @@ impl ClaimedStores {
                     term: stored.term,
                     pending_restore: stored.pending_restore.max(value.pending_restore),
                     lost_epoch: stored.lost_epoch.max(value.lost_epoch),
+                    abandoned_generation: stored
+                        .abandoned_generation
+                        .max(value.abandoned_generation),
                     ..value.clone()
                 };
                 record.lost_mark = record.lost_mark.max(stored.find_lost_mark(value.lost_epoch));
@@ -475,6 +478,7 @@ fn extract_evidence(content: &Content, value: &StoreRecord) -> StoreRecord {
     StoreRecord {
         keys,
         lost_mark: stored.find_lost_mark(value.lost_epoch),
+        abandoned_generation: stored.abandoned_generation,
         ..StoreRecord::default()
     }
 }

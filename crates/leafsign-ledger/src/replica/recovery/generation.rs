@@ -1,11 +1,12 @@
-//! A recovery without the stores, which starts a generation (G2).
+//! Which generation a recovery may start or continue (G2, G3, G5).
 //!
-//! The operator asserts that its number is new. These checks refuse a number that is known to be used.
+//! The operator asserts that a new number is unused. These checks refuse one that is known to be used.
 
+use leafsign_protocol::operator::{RestoreRequest, StoresAssertion};
 use leafsign_protocol::{Epoch, MAX_GENERATION, is_mutant};
 
 use super::plan::{PlanInput, RecoveryError};
-use super::report::ClusterReport;
+use super::report::{ClusterReport, StoresReport};
 use super::restore::LeafLimits;
 use crate::consensus::is_majority;
 use crate::replica::seal_cause::SealCause;
@@ -20,26 +21,38 @@ pub struct ShownGeneration {
     pub source_name: &'static str,
 }
 
-/// Checks that `generation` is unused, and that enough stores can take its record.
+impl ShownGeneration {
+    fn new(source_name: &'static str, has_started: bool, epoch: Epoch) -> Self {
+        Self { generation: epoch.get_generation(), has_started, source_name }
+    }
+}
+
+/// Checks that the generation of `request` is unused and needed, and that enough stores can take its record.
 pub fn verify_new_generation(
     input: PlanInput<'_>,
-    generation: u8,
+    request: &RestoreRequest,
 ) -> Result<LeafLimits, RecoveryError> {
-    let ClusterReport { nodes, stores } = input.report;
-    if !(1..=MAX_GENERATION).contains(&generation) {
-        return Err(RecoveryError::InvalidGeneration(generation));
+    let (ClusterReport { nodes, stores }, requested) = (input.report, request.generation.0);
+    if !(1..=MAX_GENERATION).contains(&requested) {
+        return Err(RecoveryError::InvalidGeneration(requested));
     }
     let ShownGeneration { generation: shown, has_started, source_name } =
-        find_highest_generation(input);
+        find_own_generation(input).max(find_other_generation(input));
     let min_generation = shown + u8::from(has_started);
-    if generation < min_generation && !(is_mutant!(RepeatsGeneration) && generation == shown) {
-        let requested = generation;
+    if requested < min_generation && !(is_mutant!(RepeatsGeneration) && requested == shown) {
         return Err(RecoveryError::UsedGeneration {
             requested,
             shown,
             source_name,
             min_generation,
         });
+    }
+    // Stores that went back to this state look the same, so the operator can still insist.
+    if requested > shown
+        && !request.take_over
+        && has_claim_quorum(stores, |owner| owner.get_generation() == shown)
+    {
+        return Err(RecoveryError::UnfinishedGeneration(shown));
     }
     let usable_count = stores.records.len() + stores.moved_records.len() + stores.empty_ids.len();
     if !stores.is_majority(usable_count) || !is_majority(stores.heads.len(), nodes.slots.len()) {
@@ -48,32 +61,85 @@ pub fn verify_new_generation(
     Ok(LeafLimits::from_new_generation(input))
 }
 
-/// Returns the latest generation that the data, a connected node or a configured store shows.
-pub fn find_highest_generation(input: PlanInput<'_>) -> ShownGeneration {
+/// Checks that a restore may go on in `generation`, and returns the highest one that is then abandoned.
+pub fn verify_continued_generation(
+    input: PlanInput<'_>,
+    request: &RestoreRequest,
+    generation: u8,
+) -> Result<u8, RecoveryError> {
+    let (own, other) = (find_own_generation(input), find_other_generation(input));
+    let abandoned = find_abandoned_generation(input);
+    let ShownGeneration { generation: shown, source_name, .. } = own.max(other);
+    let is_replaced = other.generation > generation.max(abandoned);
+    if (own.generation <= generation && !is_replaced) || is_mutant!(RestoresOnEarlierGeneration) {
+        return Ok(abandoned);
+    }
+    if own.generation > generation || !input.report.stores.has_quorum() {
+        return Err(RecoveryError::LaterGeneration { shown, source_name });
+    }
+    // Whoever started that generation took these stores for lost or rolled back.
+    match request.take_over && request.stores == StoresAssertion::Intact {
+        true => Ok(shown),
+        false => Err(RecoveryError::ReplacedGeneration { generation, shown, source_name }),
+    }
+}
+
+/// Returns the highest generation that an earlier restore has abandoned, by the data or a store's record.
+pub fn find_abandoned_generation(PlanInput { report, kept, .. }: PlanInput<'_>) -> u8 {
+    let recorded = report.stores.own_records.iter().map(|record| record.abandoned_generation);
+    recorded.fold(kept.state.header.abandoned_generation, u8::max)
+}
+
+/// Returns the latest generation of the data, the logs and the stores, which no restore can lower.
+fn find_own_generation(input: PlanInput<'_>) -> ShownGeneration {
     let ClusterReport { nodes, stores } = input.report;
-    let describe_epoch = |source_name, has_started| {
-        move |epoch: Epoch| ShownGeneration {
-            generation: epoch.get_generation(),
-            has_started,
-            source_name,
-        }
-    };
-    // A copy of a claim, or the claim of another set, may belong to a recovery that went on there.
-    let is_own_claim = |record: &StoreRecord| {
-        record.pending_restore.is_some()
-            && record.set_number == record.owner.number
-            && stores.records.iter().any(|valid| std::ptr::eq(&**valid, record))
-    };
-    let records = stores.own_records.iter();
-    let records = records.map(|it| describe_epoch("a store's record", !is_own_claim(it))(it.owner));
+    let records = (stores.own_records.iter())
+        .map(|it| ShownGeneration::new("a store's record", !is_own_claim(stores, it), it.owner));
     let marks = stores.list_heads().filter_map(|head| Some(head.mark?.epoch()));
     let votes = stores.list_heads().map(|head| head.vote.term.epoch);
-    let positions = nodes.participants.iter().filter_map(|it| it.last).chain(nodes.highest_commit);
-    let node_epochs = positions.map(|it| it.term.epoch).chain(nodes.observed.last_restore);
+    let logs = nodes.participants.iter().filter_map(|it| Some(it.last?.term.epoch));
     records
-        .chain(marks.map(describe_epoch("a head", true)))
-        .chain(votes.map(describe_epoch("a head", false)))
-        .chain(node_epochs.map(describe_epoch("a node", true)))
-        .chain([describe_epoch("a node", false)(nodes.observed.highest_epoch)])
-        .fold(describe_epoch("the data", true)(input.kept.state.header.epoch), Ord::max)
+        .chain(marks.map(|epoch| ShownGeneration::new("a head", true, epoch)))
+        .chain(votes.map(|epoch| ShownGeneration::new("a head", false, epoch)))
+        .chain(logs.map(|epoch| ShownGeneration::new("a node", true, epoch)))
+        .fold(ShownGeneration::new("the data", true, input.kept.state.header.epoch), Ord::max)
+}
+
+/// Returns the latest generation of which a node has only heard, or that a seal or a restore has noted.
+fn find_other_generation(input: PlanInput<'_>) -> ShownGeneration {
+    let ClusterReport { nodes, stores } = input.report;
+    let commits = nodes.highest_commit.map(|it| it.term.epoch).into_iter();
+    let commits = commits.chain(nodes.observed.last_restore);
+    let seals = nodes.participants.iter().filter_map(|it| it.seal).chain(input.kept.get_seal());
+    let seals = seals.filter(|_| !is_mutant!(IgnoresGenerationOfSeal)).map(|seal| {
+        let epoch = seal.get_epoch();
+        // A claim seals too. No leaf is leased before a leader has written a quorum of the records.
+        let has_started = !has_claim_quorum(stores, |owner| owner == epoch);
+        ShownGeneration::new("the ledger's seal", has_started, epoch)
+    });
+    let generation = find_abandoned_generation(input);
+    commits
+        .map(|epoch| ShownGeneration::new("a node", true, epoch))
+        .chain([ShownGeneration::new("a node", false, nodes.observed.highest_epoch)])
+        .chain(seals)
+        .fold(
+            ShownGeneration { generation, has_started: true, source_name: "an earlier restore" },
+            Ord::max,
+        )
+}
+
+/// Returns whether `record` is still as the recovery that started its generation has claimed it. A copy of
+/// a claim, or the claim of another set, may belong to a recovery that went on there.
+fn is_own_claim(stores: &StoresReport, record: &StoreRecord) -> bool {
+    record.pending_restore.is_some()
+        && record.set_number == record.owner.number
+        && stores.records.iter().any(|valid| std::ptr::eq(&**valid, record))
+}
+
+/// Returns whether a quorum of the records holds only such a claim, of an owner that `is_counted`.
+fn has_claim_quorum(stores: &StoresReport, is_counted: impl Fn(Epoch) -> bool) -> bool {
+    let is_claim = |record: &StoreRecord| is_own_claim(stores, record) && is_counted(record.owner);
+    stores.membership.as_ref().is_some_and(|membership| {
+        membership.has_quorum(|member| stores.find_record(member).is_some_and(|it| is_claim(it)))
+    })
 }

@@ -15,7 +15,7 @@ use crate::reservations::{RecordFormat, StoreMembership, StorePlacement, StoreRe
 use crate::state::limits::MAX_DECISION_BYTES;
 use crate::state::{CallClock, CeilingId, Decision, EpochCause, EpochStart};
 
-/// The first cluster version with sectors. No cold start raises the version beyond it.
+/// The first cluster version with sectors. Only a restore that abandons a generation raises the version beyond it.
 pub const SECTORS_VERSION: u32 = 5;
 
 #[derive(Clone, Debug)]
@@ -86,10 +86,24 @@ pub enum RecoveryError {
     EarlierRelease,
     #[error(
         "--generation {requested} is refused: {source_name} shows generation {shown}, and a number that is used \
-         twice reuses leaves. If that generation's stores are intact, configure them and omit --stores-lost. \
-         Otherwise pass a number above every one that was ever used, and at least {min_generation}"
+         twice reuses leaves. If that generation's stores are intact, as after an interrupted run, configure them, \
+         and pass --stores-intact in place of --stores-lost and --generation. Only if they are not, pass a number \
+         above every one that was ever used, and at least {min_generation}"
     )]
     UsedGeneration { requested: u8, shown: u8, source_name: &'static str, min_generation: u8 },
+    #[error(
+        "these stores hold generation {0}, which has used no leaf yet, and a higher number would halve each \
+         key's leaves again. To finish it, pass --stores-intact in place of --stores-lost and --generation. Only \
+         if the stores were rolled back since, add --take-over"
+    )]
+    UnfinishedGeneration(u8),
+    #[error(
+        "{source_name} shows generation {shown}, which may have replaced this ledger. If it runs, stop this cluster. \
+         If its stores are intact, put them in `reservation_stores`. If it has stopped permanently, and the stores of \
+         generation {generation} were never emptied or rolled back, add --stores-intact --take-over to go on in \
+         generation {generation}; whatever generation {shown} has recorded is then lost"
+    )]
+    ReplacedGeneration { generation: u8, shown: u8, source_name: &'static str },
     #[error("--stores-lost needs --generation N, from 1 to {MAX_GENERATION}; it is {0}")]
     InvalidGeneration(u8),
     #[error(
@@ -200,6 +214,12 @@ impl Recovery {
         matches!(self, Self::Restore { request, .. } if request.stores == StoresAssertion::Lost)
     }
 
+    /// Returns whether it would start the generation of `epoch`.
+    pub fn repeats_generation(&self, epoch: Epoch) -> bool {
+        self.starts_generation()
+            && matches!(self, Self::Restore { request, .. } if request.generation.0 == epoch.get_generation())
+    }
+
     /// Returns whether it goes ahead although another copy of the ledger writes to the stores.
     pub fn takes_over(&self) -> bool {
         match self {
@@ -237,10 +257,11 @@ pub fn choose_epoch(
         _ => known_epochs[0].max(known_epochs[1]).get_generation(),
     };
     let time_ms = known_epochs.iter().map(Epoch::get_time_ms).fold(wall_time_ms, u64::max);
-    let earlier_epochs = known_epochs.into_iter().filter(|it| it.get_generation() == generation);
-    let highest = earlier_epochs.fold(Epoch::from_generation(generation, time_ms), Epoch::max);
+    let earlier_epochs = known_epochs.into_iter().filter(|it| it.get_generation() <= generation);
+    let previous = earlier_epochs.max().unwrap_or_default();
+    let highest = previous.max(Epoch::from_generation(generation, time_ms));
     let epoch = Epoch { number: highest.number + 1, nonce };
-    CallClock::assign_next_tag(epoch, known_epochs[0].max(known_epochs[1]))
+    CallClock::assign_next_tag(epoch, previous)
 }
 
 impl Draft {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use leafsign_protocol::operator::{RestoreRequest, StoresAssertion};
+use leafsign_protocol::operator::{RecoveryPlan, RestoreRequest, StoresAssertion};
 use leafsign_protocol::{Appended, Epoch, Mark, Sectors, Slot};
 
 use super::kept_history::KeptHistory;
@@ -514,4 +514,30 @@ fn destroys_an_undecided_fork_only_if_the_operator_names_its_replica() {
     assert!(matches!(result, Err(RecoveryError::UndecidedFork(names)) if names == "ledger-2"));
     request.abandoned_replicas.0.push(Slot(2).to_string());
     assert!(plan_request(&report, &log, request).is_ok());
+}
+
+/// A search of the list for each name needs 5 billion comparisons, and outlasts the step many times.
+#[test]
+fn checks_the_loss_of_every_key_within_one_step() {
+    let names = (0..crate::state::limits::MAX_KEY_COUNT).map(|index| format!("device-{index:06}"));
+    let plan = RecoveryPlan { missing_keys: Appended(names.collect()), ..Default::default() };
+    let start_time = std::time::Instant::now();
+    super::restore::check_key_losses(&plan, &plan.missing_keys.0).unwrap();
+    super::restore::check_key_losses(&plan, &plan.missing_keys.0[1..]).unwrap_err();
+    assert!(start_time.elapsed() < crate::timing::STEP_TIMEOUT);
+}
+
+/// A generation on partly the same stores seals the ledger with its claim, before it uses a leaf.
+#[test]
+fn seal_by_a_claim_lets_only_its_own_stores_repeat_the_number() {
+    let mut log = create_signed_ledger();
+    let plan = plan_generation(&create_report(None), &log, 1).unwrap();
+    let claim = StoreRecord { set_number: plan.membership.revision.set_number, ..plan.record };
+    let seal = Seal::HigherOwner(claim.owner);
+    log.apply_valid([Decision::Seal { seal, suspect_keys: Vec::new(), description: "".into() }]);
+    let mut report = create_report(None);
+    let error = plan_generation(&report, &log, 1).unwrap_err();
+    assert!(matches!(error, RecoveryError::UsedGeneration { min_generation: 2, .. }), "{error}");
+    set_record(&mut report, claim);
+    plan_generation(&report, &log, 1).unwrap();
 }

@@ -17,8 +17,10 @@ pub fn plan_recovery(input: PlanInput<'_>, recovery: &Recovery) -> Result<Plan, 
         Recovery::Restore { request, is_dry_run, certificate } => {
             check_restorable(input)?;
             let limits = match request.stores {
-                StoresAssertion::Lost => verify_new_generation(input, request.generation.0)?,
-                assertion => verify_stores(input, assertion)?,
+                StoresAssertion::Lost => verify_new_generation(input, request)?,
+                StoresAssertion::Unstated | StoresAssertion::Intact => {
+                    verify_stores(input, request)?
+                }
             };
             plan_restore(input, limits, request, certificate, *is_dry_run)
         }

@@ -22,7 +22,8 @@ use crate::state::{
 /// Shows that no other history uses a leaf of the epoch's generation at or above these ceilings.
 /// Only the checks of the stores, and those of a new generation, construct it.
 pub struct LeafLimits {
-    /// The highest ceiling that is known for each key, and the sectors that the restore may adopt.
+    /// The highest ceiling that is known for each key, the sectors that the restore may adopt, and the
+    /// abandoned generation.
     record: StoreRecord,
     membership: StoreMembership,
     starts_generation: bool,
@@ -49,9 +50,10 @@ impl KeySkip<'_> {
 }
 
 impl LeafLimits {
-    pub(super) fn from_verified_stores(input: PlanInput<'_>) -> Self {
+    pub(super) fn from_verified_stores(input: PlanInput<'_>, abandoned_generation: u8) -> Self {
         let (stores, generation) = (&input.report.stores, input.epoch.get_generation());
         let mut record = collect_keys(input, &stores.records);
+        record.abandoned_generation = abandoned_generation;
         let membership = stores.membership.clone().expect("a quorum of the records is valid");
         // Sectors that an earlier generation wrote may never have been accepted.
         for key in record.keys.iter_mut() {
@@ -78,6 +80,12 @@ impl LeafLimits {
         );
         record.keys.iter_mut().for_each(|key| key.sectors = None);
         Self { record, membership, starts_generation: true, covered_position: None }
+    }
+
+    /// Returns a later generation that the restore abandons, unless the data has done so.
+    fn find_abandoned_generation(&self, input: PlanInput<'_>) -> Option<u8> {
+        let known = input.kept.state.header.abandoned_generation.max(input.epoch.get_generation());
+        Some(self.record.abandoned_generation).filter(|generation| *generation > known)
     }
 
     fn compute_skip<'a>(&self, input: PlanInput<'_>, key: &'a Key) -> KeySkip<'a> {
@@ -174,11 +182,23 @@ pub fn plan_restore(
             .map(|key| key.name.clone())
             .collect(),
     });
-    let action = match limits.starts_generation {
-        true => format!("recover --restored --stores-lost --generation {}", epoch.get_generation()),
-        false => "recover --restored".into(),
+    let abandoned_generation = limits.find_abandoned_generation(input);
+    let action = match (limits.starts_generation, abandoned_generation) {
+        (true, _) => {
+            format!("recover --restored --stores-lost --generation {}", epoch.get_generation())
+        }
+        (false, Some(generation)) => {
+            format!("recover --restored, which abandons generation {generation}")
+        }
+        (false, None) => "recover --restored".into(),
     };
-    let version = state.header.cluster_version.max(SECTORS_VERSION);
+    let min_version = abandoned_generation.map_or(SECTORS_VERSION, |generation| {
+        Decision::AbandonGeneration(generation).get_min_version()
+    });
+    if input.report.nodes.common_version < min_version {
+        return Err(RecoveryError::EarlierRelease);
+    }
+    let version = state.header.cluster_version.max(min_version);
     let mut draft = Draft {
         bounds: skips.iter().map(|skip| skip.bound).collect(),
         absent_ceilings: absent_keys.iter().map(|key| (key.id, key.ceiling)).collect(),
@@ -263,6 +283,7 @@ fn list_later_decisions(
         Decision::SetCoveredPosition(limits.covered_position),
         Decision::SetStoreCommands(Box::new(commands)),
     ];
+    decisions.extend(limits.find_abandoned_generation(input).map(Decision::AbandonGeneration));
     if let Some(token_hash) = request.new_admin_token_hash {
         decisions.extend(bind_admin_token(token_hash, certificate.clone()));
     }
@@ -316,7 +337,8 @@ pub fn check_key_losses(
     accepted: &[String],
 ) -> Result<(), RecoveryError> {
     let names = Vec::from_iter(description.list_key_losses().map(String::as_str));
-    match names.iter().all(|name| accepted.iter().any(|other| other == name)) {
+    let accepted = BTreeSet::from_iter(accepted.iter().map(String::as_str));
+    match names.iter().all(|name| accepted.contains(name)) {
         true => Ok(()),
         false => Err(RecoveryError::UnacceptedKeyLoss(names.join(","))),
     }

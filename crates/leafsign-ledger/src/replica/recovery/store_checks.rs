@@ -1,9 +1,9 @@
 //! Whether a restore can rely on the stores' ceilings (H6, S7, G3, R1).
 
 use leafsign_protocol::is_mutant;
-use leafsign_protocol::operator::StoresAssertion;
+use leafsign_protocol::operator::{RestoreRequest, StoresAssertion};
 
-use super::generation::{ShownGeneration, find_highest_generation};
+use super::generation::verify_continued_generation;
 use super::lost_history::find_lost_mark;
 use super::migration::lacks_accepted_mark;
 use super::plan::{PlanInput, RecoveryError};
@@ -19,23 +19,20 @@ use crate::state::{Key, SectorState};
 /// Checks that a quorum of the records is of the latest generation, and covers every known history.
 pub fn verify_stores(
     input: PlanInput<'_>,
-    assertion: StoresAssertion,
+    request: &RestoreRequest,
 ) -> Result<LeafLimits, RecoveryError> {
     let ClusterReport { nodes, stores } = input.report;
     if input.kept.state.header.is_provisional() {
         return Err(RecoveryError::DataIgnoresStores);
     }
     check_current_set(input.report)?;
-    let ShownGeneration { generation: shown, source_name, .. } = find_highest_generation(input);
     let has_majority = stores.has_quorum();
     // The generation of a minority is that of an interrupted recovery, or of stores that are lost.
     let generation = match has_majority {
         true => stores.get_generation(),
         false => input.kept.state.get_generation(),
     };
-    if shown > generation && !is_mutant!(RestoresOnEarlierGeneration) {
-        return Err(RecoveryError::LaterGeneration { shown, source_name });
-    }
+    let abandoned_generation = verify_continued_generation(input, request, generation)?;
     if !has_majority {
         let is_empty = stores.has_empty_majority();
         let cause = if is_empty { SealCause::StoresEmpty } else { SealCause::StoresUnavailable };
@@ -48,7 +45,7 @@ pub fn verify_stores(
     if has_stores_rollback(input) {
         return Err(SealCause::StoresRolledBack.into());
     }
-    if assertion == StoresAssertion::Unstated {
+    if request.stores == StoresAssertion::Unstated {
         if stores.inherited_record.is_some() {
             return Err(RecoveryError::InterruptedMove);
         }
@@ -59,7 +56,7 @@ pub fn verify_stores(
             return Err(RecoveryError::NeedsEveryRecord);
         }
     }
-    Ok(LeafLimits::from_verified_stores(input))
+    Ok(LeafLimits::from_verified_stores(input, abandoned_generation))
 }
 
 /// Checks that most stores and heads answer, and that no change has left these stores.

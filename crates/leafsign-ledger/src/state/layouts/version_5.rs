@@ -208,6 +208,7 @@ impl From<Version5Header> for Header {
             refusal_hash: layout.refusal_hash,
             last_backup: layout.last_backup,
             version_4_archive_len: layout.version_4_archive_len,
+            abandoned_generation: 0,
         }
     }
 }

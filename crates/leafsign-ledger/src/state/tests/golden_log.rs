@@ -269,6 +269,7 @@ fn create_log() -> Vec<Entry> {
         let rewrapping = SeedRewrapping { target, first_key_index, wrapped_seeds };
         fixture.apply_valid([Decision::RewrapSeeds(rewrapping.into())]);
     }
+    fixture.apply_valid([Decision::AbandonGeneration(2)]);
     fixture.apply_each_control_event();
     fixture.entries
 }

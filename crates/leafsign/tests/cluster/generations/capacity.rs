@@ -59,6 +59,19 @@ fn keys_lose_their_last_leaf_only_by_name_and_the_last_generation_creates_keys()
 }
 
 #[test]
+fn advises_and_reads_a_file_for_the_loss_of_many_keys() {
+    let site = Site::start();
+    site.run_shell("seq 101 | xargs -P 8 -I N leafsign key create key-N --params h5w2");
+    site.run_shell("seq 101 | sed s/^/key-/ > all.txt; head -100 all.txt > most.txt");
+    site.take_backup("backup");
+    site.lose_stores();
+    site.start_nodes();
+    let command = format!("{} --accept-key-loss-file most.txt", format_generation_command(1));
+    site.assert_failure(&command, 1, "add --accept-key-loss-file FILE");
+    site.start_generation(1, "--accept-key-loss-file all.txt");
+}
+
+#[test]
 fn held_leaves_stay_inside_the_sector_of_each_generation() {
     let (production, mut checker) = (Site::start(), SignatureChecker::default());
     // `two` holds more leaves than generation 1 has.

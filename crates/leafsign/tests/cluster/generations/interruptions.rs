@@ -1,5 +1,6 @@
 //! A recovery into a generation that is killed at each step and repeated, or that starts during a move.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use leafsign_testkit::cluster::{WAIT_TIMEOUT, wait_until};
@@ -8,19 +9,27 @@ use super::fixture::{KeyShape, ONE_LEVEL, SignatureChecker, Site, TWO_LEVELS};
 use super::{KEYS, RESTORED, start_production};
 use crate::recovery_fixture::{format_generation_command, list_directory_stores};
 
+const FIRST_STEPS: [(&str, usize, u64); 4] =
+    [("record", 1, 0), ("record", 2, 0), ("head-", 1, 0), ("head-", 2, 0)];
+
+#[test]
+fn recovery_that_is_killed_during_its_placeholders_is_repeated_with_its_number() {
+    check_interruptions(&FIRST_STEPS, 1);
+}
+
 #[test]
 fn recovery_that_is_killed_during_its_claims_is_repeated_with_its_number() {
-    check_interruptions(&[("record", 1, 0), ("record", 2, 0), ("head-", 1, 0), ("head-", 2, 0)]);
+    check_interruptions(&FIRST_STEPS, 2);
 }
 
 #[test]
 fn recovery_that_is_killed_after_its_claims_reuses_no_leaf() {
-    check_interruptions(&[0, 5, 20, 80, 400].map(|delay_ms| ("head-", 3, delay_ms)));
+    check_interruptions(&[0, 5, 20, 80, 400].map(|delay_ms| ("head-", 3, delay_ms)), 2);
 }
 
 /// Each step starts a generation, and kills the replicas and the command `delay_ms` after the stores
-/// hold `object_count` objects whose names start with `prefix`.
-fn check_interruptions(steps: &[(&str, usize, u64)]) {
+/// hold `object_count` objects whose names start with `prefix`, and that were written `write_count` times.
+fn check_interruptions(steps: &[(&str, usize, u64)], write_count: usize) {
     let (site, mut checker) = (Site::start(), SignatureChecker::default());
     checker.create_key(&site, 0, "one", KeyShape { recovery_leaves: Some(768), ..ONE_LEVEL });
     checker.create_key(&site, 0, "two", KeyShape { recovery_leaves: Some(16_384), ..TWO_LEVELS });
@@ -31,7 +40,7 @@ fn check_interruptions(steps: &[(&str, usize, u64)]) {
         site.restart_from_backup(&backup);
         let command = format_generation_command(generation);
         let process = site.cluster.spawn_command(command.split(' ').skip(1));
-        wait_for_objects(&site, prefix, *object_count);
+        wait_for_objects(&site, prefix, *object_count, write_count);
         std::thread::sleep(Duration::from_millis(*delay_ms));
         site.cluster.ledgers.iter().for_each(|node| node.pause());
         drop(process);
@@ -55,14 +64,48 @@ fn check_interruptions(steps: &[(&str, usize, u64)]) {
     }
 }
 
+/// The peers stop during the claims, so the first entry waits for them, as it does for a long copy.
+#[test]
+fn repeated_command_waits_for_the_starting_generation_and_writes_its_receipt() {
+    let (site, mut checker) = start_production();
+    let backup = site.take_backup("backup");
+    site.lose_stores();
+    site.restart_from_backup(&backup);
+    let (command, peers) =
+        (format_generation_command(1), [0, 2].map(|it| site.cluster.get_ledger(it)));
+    let process = site.cluster.spawn_command(command.split(' ').skip(1));
+    wait_for_objects(&site, "head-", 1, 2);
+    peers.iter().for_each(|node| node.kill());
+    wait_until("the coordinator has logged the first entry", || {
+        let status = site.cluster.get_cluster_status();
+        (status["replicas"][1]["status"]["last_log"]["term"]["number"] == 0
+            && status["replicas"][1]["status"]["last_log"]["term"]["epoch"]
+                != status["replicas"][1]["status"]["generation"]["origin"])
+            .then_some(())
+    });
+    drop(process);
+
+    let process = site.cluster.spawn_command(command.split(' ').skip(1));
+    wait_until("the command waits", || {
+        process.read_log().contains("only waits for it").then_some(())
+    });
+    peers.iter().for_each(|node| node.start());
+    assert!(process.wait_for_exit().success(), "{}", process.read_log());
+    site.run_shell(&format!("ls {:?}/receipt-*.json", site.cluster.directory()));
+    site.cluster.wait_until_ready();
+    checker.sign_round(&site, 1, KEYS);
+}
+
 /// Polls far more often than `wait_until`, since one step of a claim takes about a millisecond.
-fn wait_for_objects(site: &Site, prefix: &str, object_count: usize) {
-    let start_time = Instant::now();
-    let has_object = |index: &usize| {
+fn wait_for_objects(site: &Site, prefix: &str, object_count: usize, write_count: usize) {
+    let (start_time, mut contents) = (Instant::now(), [(); 3].map(|()| BTreeSet::new()));
+    let mut has_object = |index: &usize| {
         let name = if prefix == "record" { prefix.into() } else { format!("{prefix}{index}") };
-        site.get_store_parent().join(index.to_string()).join(name).exists()
+        let bytes = std::fs::read(site.get_store_parent().join(index.to_string()).join(name));
+        contents[*index].extend(bytes.ok().filter(|bytes| !bytes.is_empty()));
+        contents[*index].len() >= write_count
     };
-    while (0..3).filter(has_object).count() < object_count {
+    while (0..3).filter(&mut has_object).count() < object_count {
         assert!(start_time.elapsed() < WAIT_TIMEOUT, "fewer than {object_count} of {prefix} exist");
         std::thread::sleep(Duration::from_micros(100));
     }
@@ -78,7 +121,7 @@ fn generation_on_the_destination_of_an_unfinished_move_reuses_no_leaf() {
     // The move cannot finish without the head of this replica.
     production.cluster.get_ledger(2).kill();
     let command = production.cluster.spawn_command(["cluster", "move-stores", "spec.toml"]);
-    wait_for_objects(&other, "head-", 2);
+    wait_for_objects(&other, "head-", 2, 1);
     checker.sign_round(&production, 0, KEYS);
     drop(command);
 

@@ -287,3 +287,45 @@ fn disk_of_a_later_generation_seals_the_earlier_one_and_the_status_names_it() {
     assert_eq!(production.recover_restored()["generation"], 1);
     checker.sign_round(&production, 1, KEYS);
 }
+
+#[test]
+fn ledger_abandons_the_generation_that_sealed_it_and_keeps_its_number() {
+    let (production, mut checker) = start_production();
+    let other = production.start_generation_elsewhere(&production.take_backup("backup"), 1);
+    checker.sign_round(&other, 1, KEYS);
+    other.kill_nodes();
+    let (cluster, node) = (&production.cluster, production.cluster.get_ledger(1));
+    node.kill();
+    node.wipe_data();
+    copy_directory(&other.cluster.get_ledger(1).data_dir, &node.data_dir);
+    node.start();
+    wait_until("the other replicas have applied the seal", || {
+        let status = cluster.get_cluster_status();
+        [0, 2]
+            .iter()
+            .all(|index| {
+                status["replicas"][index]["status"]["readiness"].to_string().contains("rolled back")
+            })
+            .then_some(())
+    });
+    node.kill();
+    node.wipe_data();
+    node.start();
+
+    let expected = "the ledger's seal shows generation 1";
+    wait_until("only the seal shows generation 1", || {
+        let error = production.find_error(&format!("{} --dry-run", format_generation_command(1)));
+        error.expect("generation 1 is used").contains(expected).then_some(())
+    });
+    assert_eq!(cluster.get_cluster_status()["highest_generation"], 1);
+    production.assert_failure("leafsign recover --restored --take-over --yes", 1, expected);
+    production.run_shell(RESTORED);
+    cluster.wait_until_ready();
+    checker.sign_round(&production, 0, KEYS);
+
+    production.lose_stores();
+    production.start_nodes();
+    production.assert_failure(&format_generation_command(1), 1, "restore shows generation 1");
+    production.start_generation(2, "");
+    checker.sign_round(&production, 2, KEYS);
+}

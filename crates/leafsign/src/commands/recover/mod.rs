@@ -1,7 +1,10 @@
 //! `leafsign recover`: the operator's two ways to unseal the ledger.
 
+mod epoch_start;
+
+use std::collections::BTreeSet;
 use std::io::IsTerminal;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -15,10 +18,11 @@ use leafsign_protocol::{Appended, Epoch, MAX_GENERATION, Slot, TokenHash};
 use leafsign_store::StoreUrl;
 use serde_json::{Value, json};
 
+use self::epoch_start::{find_starting_epoch, wait_for_epoch};
 use crate::commands::cluster::receipt::Receipt;
 use crate::commands::cluster::status::{ClusterStatus, State};
 use crate::files::get_parent_directory;
-use crate::operator::{Operator, OperatorOptions, check_releases, expect_reply};
+use crate::operator::{CallError, Operator, OperatorOptions, check_releases, expect_reply};
 use crate::output::{format_table_with_header, print_result, quote_path, read_answer};
 use crate::secrets::generate_token;
 use crate::time::format_time;
@@ -26,6 +30,10 @@ use crate::{GlobalOptions, UsageError};
 
 /// Long enough for a running node to reconnect.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Linux limits one argument to 128 KiB, so the advice for more keys names a file.
+const MAX_ADVISED_KEY_COUNT: usize = 100;
+const RESUME_ADVICE: &str = "Every team but admin is suspended. Repeat any revocation, suspension or freeze made after the \
+    log's end, then run:\n  leafsign team resume --all";
 
 #[derive(clap::Args)]
 #[command(group(ArgGroup::new("assertion").required(true)))]
@@ -56,6 +64,9 @@ pub struct Args {
     /// left; the command names them first
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     accept_key_loss: Vec<String>,
+    /// Like --accept-key-loss, with one name on each line of this file
+    #[arg(long, value_name = "FILE")]
+    accept_key_loss_file: Option<PathBuf>,
     /// Accept the loss of the entries that only these missing or forked replicas hold; the command names them first
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     abandon_replica: Vec<String>,
@@ -65,7 +76,9 @@ pub struct Args {
     /// For such data: assert that this store is deleted or empty permanently, so that it needs no fence
     #[arg(long, value_name = "URL", value_parser = parse_store_url, conflicts_with = "stores_lost")]
     destroyed_store: Vec<String>,
-    /// Go on although another copy of this ledger still writes to the stores, which seals that copy
+    /// Go on although another copy of this ledger still writes to the stores, which seals that copy. With
+    /// --stores-intact, also abandon a later generation that has stopped permanently. With --stores-lost, also
+    /// skip a generation that these stores hold unused
     #[arg(long)]
     take_over: bool,
     /// A new file for this restore's receipt, which shows its generation [default: receipt-EPOCH.json beside the operator's file]
@@ -137,8 +150,13 @@ impl Args {
     }
 }
 
-pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
+pub fn run(mut args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
     args.check_options()?;
+    if let Some(path) = &args.accept_key_loss_file {
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read --accept-key-loss-file {}", quote_path(path)))?;
+        args.accept_key_loss.extend(text.split_whitespace().map(str::to_owned));
+    }
     tokio::runtime::Runtime::new()?.block_on(async {
         let operator = args.operator.connect().await?;
         wait_for_known_nodes(&operator).await;
@@ -197,6 +215,12 @@ async fn recover_restored(
 ) -> anyhow::Result<ExitCode> {
     if !args.dry_run {
         check_receipt_output(args)?;
+        if let Some(generation) = args.generation
+            && let Some((origin, epoch)) =
+                find_starting_epoch(&ClusterStatus::collect(operator).await, generation)
+        {
+            return finish_earlier_run(args, operator, options, origin, epoch).await;
+        }
     }
     let admin_token = args.replace_admin_tokens.then(generate_token);
     // A dry run destroys no entry, and `wait_for_known_nodes` has named the missing replicas.
@@ -228,13 +252,7 @@ async fn recover_restored(
     if args.dry_run {
         return print_result(options, &describe_plan(&shown_plan), |_| format_plan(&shown_plan));
     }
-    let lost_keys = Vec::from_iter(shown_plan.list_key_losses().map(String::as_str));
-    ensure!(
-        lost_keys.iter().all(|name| args.accept_key_loss.iter().any(|accepted| accepted == name)),
-        "{}nothing was changed. To go on without these keys, add --accept-key-loss {}",
-        format_plan(&shown_plan),
-        lost_keys.join(",")
-    );
+    check_key_losses(&shown_plan, &args.accept_key_loss)?;
     if !args.yes {
         eprintln!("{}", format_plan(&shown_plan));
         ensure!(std::io::stdin().is_terminal(), "nothing was changed; pass --yes to accept this");
@@ -253,9 +271,12 @@ async fn recover_restored(
 
     check_highest_log(operator, Some(slot)).await?;
 
-    if let Err(error) =
-        operator.call_replica(slot, OperatorRequest::CommitRestore { epoch: plan.epoch }).await
-    {
+    let commit = OperatorRequest::CommitRestore { epoch: plan.epoch };
+    let result = match operator.call_replica(slot, commit).await {
+        Err(CallError::NoReply(_)) => wait_for_epoch(operator, plan.epoch).await,
+        result => result.map(drop).map_err(Into::into),
+    };
+    if let Err(error) = result {
         let token_text = admin_token.map_or(String::new(), |token| {
             format!(
                 "\nIf it has taken effect, this is the new admin token, shown only now:\n{token}"
@@ -268,21 +289,8 @@ async fn recover_restored(
         );
     }
     // A run that ends before this point can be repeated with its generation.
-    let default_path =
-        || args.operator.operator_config.with_file_name(format!("receipt-{}.json", plan.epoch));
-    let receipt_path = args.receipt_output.clone().unwrap_or_else(default_path);
-    if let Err(error) = Receipt::new(origin, plan.epoch).save(&receipt_path) {
-        eprintln!("warning: {error:#}; save the receipt with `leafsign cluster receipt`");
-    }
-    let mut text = format!("{}The ledger is unsealed.\n", format_plan(&plan));
-    if let Some(generation) = args.generation {
-        text += &format!(
-            "Never use generation {generation} again: keep {}, which notes it, and take a backup.\n",
-            quote_path(&receipt_path)
-        );
-    }
-    text += "Every team but admin is suspended. Repeat any revocation, suspension or freeze made after the \
-             log's end, then run:\n  leafsign team resume --all";
+    let receipt_path = save_receipt(args, origin, plan.epoch);
+    let mut text = format_plan(&plan) + &describe_next_steps(args, &receipt_path);
     if let Some(token) = &admin_token {
         text += &format!("\nThe new admin token, shown only now:\n{token}");
     }
@@ -291,6 +299,69 @@ async fn recover_restored(
     document["receipt_file"] = receipt_path.to_string_lossy().into();
     document["admin_token"] = admin_token.into();
     print_result(options, &document, |_| text)
+}
+
+/// Waits for the generation that an interrupted run has started, and writes that run's receipt.
+async fn finish_earlier_run(
+    args: &Args,
+    operator: &Operator,
+    options: &GlobalOptions,
+    origin: Epoch,
+    epoch: Epoch,
+) -> anyhow::Result<ExitCode> {
+    let generation = epoch.get_generation();
+    check_generation_has_no_receipt(args, origin)?;
+    eprintln!("An earlier run has started generation {generation}; this one only waits for it.");
+    wait_for_epoch(operator, epoch).await?;
+    let receipt_path = save_receipt(args, origin, epoch);
+    let text = describe_next_steps(args, &receipt_path);
+    ensure!(
+        !args.replace_admin_tokens,
+        "this run has replaced no admin token; use `leafsign cluster admin-token`. {text}"
+    );
+    let document = json!({
+        "recovered": "restored",
+        "generation": generation,
+        "receipt_file": receipt_path.to_string_lossy(),
+    });
+    print_result(options, &document, |_| text)
+}
+
+fn save_receipt(args: &Args, origin: Epoch, epoch: Epoch) -> PathBuf {
+    let default_path =
+        || args.operator.operator_config.with_file_name(format!("receipt-{epoch}.json"));
+    let path = args.receipt_output.clone().unwrap_or_else(default_path);
+    if let Err(error) = Receipt::new(origin, epoch).save(&path) {
+        eprintln!("warning: {error:#}; save the receipt with `leafsign cluster receipt`");
+    }
+    path
+}
+
+fn describe_next_steps(args: &Args, receipt_path: &Path) -> String {
+    let note = args.generation.map_or(String::new(), |generation| {
+        format!(
+            "Never use generation {generation} again: keep {}, which notes it, and take a backup.\n",
+            quote_path(receipt_path)
+        )
+    });
+    format!("The ledger is unsealed.\n{note}{RESUME_ADVICE}")
+}
+
+fn check_key_losses(plan: &RecoveryPlan, accepted_names: &[String]) -> anyhow::Result<()> {
+    let accepted_names = BTreeSet::from_iter(accepted_names);
+    if plan.list_key_losses().all(|name| accepted_names.contains(name)) {
+        return Ok(());
+    }
+    let names = Vec::from_iter(plan.list_key_losses().map(String::as_str));
+    let option = match names.len() <= MAX_ADVISED_KEY_COUNT {
+        true => format!("--accept-key-loss {}", names.join(",")),
+        false => {
+            "--accept-key-loss-file FILE, with one name on each line. The field `lost_keys` of \
+                  `--dry-run --json` lists them"
+                .into()
+        }
+    };
+    bail!("{}nothing was changed. To go on without these keys, add {option}", format_plan(plan))
 }
 
 /// The coordinator cannot compare its log with that of a replica which only this command reaches.
@@ -393,10 +464,12 @@ pub fn format_plan(plan: &RecoveryPlan) -> String {
         }
         false => format_table_with_header(header, rows),
     };
+    let [missing_keys, keys_without_sectors] =
+        [&plan.missing_keys.0, &plan.keys_without_sectors.0].map(BTreeSet::from_iter);
     for name in plan.list_key_losses() {
-        let cause = if plan.missing_keys.0.contains(name) {
+        let cause = if missing_keys.contains(name) {
             "the stores know it, but this data lacks it; a later backup may have it"
-        } else if plan.keys_without_sectors.0.contains(name) {
+        } else if keys_without_sectors.contains(name) {
             "this data is from before it had leaves for later generations; a later backup may have them"
         } else {
             "it has no leaf left in this generation"
