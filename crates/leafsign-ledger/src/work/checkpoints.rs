@@ -55,11 +55,15 @@ impl Applier {
             assert!(self.archive.len() >= checkpoint.archive_len, "the copy is incomplete");
             self.state = LedgerState::decode(&checkpoint.state, self.max_version)?;
             // The promotion removes those files.
+            let mut unreadable = Vec::new();
             for (prefix, _) in list_renamed_files(&*context.file_system)? {
-                self.archive.repair_from_renamed(&prefix)?;
+                unreadable.push((self.archive.repair_from_renamed(&prefix)?, prefix));
             }
             self.archive.create_sync_job()?.run()?;
             write_checkpoint(&*context.file_system, Some(checkpoint))?;
+            for (numbers, prefix) in unreadable {
+                self.archive.retain_renamed(&prefix, &numbers)?;
+            }
             self.forget_copy()?;
         } else {
             self.forget_copy()?;

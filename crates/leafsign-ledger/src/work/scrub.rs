@@ -51,6 +51,13 @@ impl Job {
                     result => has_new_placeholder |= result?,
                 }
             }
+            if archive.has_retained_segments() {
+                // The state is not replaced while this lock is held.
+                let checkpoint_file = context.checkpoint_file.lock();
+                if checkpoint_file.install_count == install_count {
+                    archive.repair_from_retained()?;
+                }
+            }
             archive.scrub(&mut cursor, byte_count)?;
             archive.report_unrequested_records();
             let damaged_offsets = archive.list_damage()?;

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `frame`, `record` | the encoding of the stream |
 //! | `segments`, `writer`, `migration` | the files that hold the stream |
+//! | `retained`, `renamed_repair` | replaced files that may hold the only copy of a record |
 //! | `checksums`, `span_table` | what reveals valid records that were not appended there |
 //! | `prefix`, `block_hashes`, `block_copies`, `record_proofs` | the hashed blocks of the records that have no anchors |
 //! | `index` | the indexes on disk, and the request lookup |
@@ -27,6 +28,8 @@ mod reader;
 mod record;
 mod record_proofs;
 mod remote;
+mod renamed_repair;
+mod retained;
 mod scrub;
 mod search;
 mod segment_names;
@@ -69,7 +72,7 @@ use self::segments::Segments;
 pub use self::synthetic::SyntheticHistory;
 use self::writer::Writer;
 use super::error::ensure_argument;
-use super::{FileSystem, LeafFiles, Result, StorageError, StorageOptions, SyncJob};
+use super::{FileSystem, LeafFiles, Result, StorageOptions, SyncJob};
 
 /// The bytes and offsets of the records depend only on the sequence of appends.
 pub struct Archive {
@@ -94,6 +97,7 @@ impl Archive {
     ) -> Result<Self> {
         let leaf_files = Arc::new(LeafFiles::open(file_system.clone())?);
         let segments = Arc::new(Segments::new(file_system, options.archive_segment_len));
+        segments.retained.load_files(&*segments.file_system)?;
         segments.remote.load_manifest(len, Self::is_index_file)?;
         migration::migrate_single_file(&segments, len)?;
         prefix::load_hashes(&segments)?;
@@ -122,6 +126,7 @@ impl Archive {
             || name == block_hashes::FILE_NAME
             || span_table::SpanTable::is_own_file(name)
             || segments::parse_file_name(name).is_some()
+            || retained::RetainedSegment::parse_name(name).is_some()
             || name.starts_with(remote::file::MANIFEST_NAME)
             || Self::is_index_file(name)
             || LeafFiles::is_own_file(name)
@@ -292,19 +297,6 @@ impl Archive {
         self.index.get_mut().insert_copied_records(records, offset)?;
         self.flush()?;
         self.reader.catalog.wait_for_builder();
-        Ok(())
-    }
-
-    /// Replaces flushed placeholders with the same history's records in the segments that were
-    /// renamed with `prefix`.
-    pub fn repair_from_renamed(&mut self, prefix: &str) -> Result<()> {
-        for range in self.index.get_mut().list_placeholder_ranges() {
-            match self.reader.repair_from_renamed(prefix, range) {
-                Err(error @ StorageError::Io { .. }) => return Err(error),
-                Err(error) => tracing::warn!(%error, prefix, "the renamed archive is damaged too"),
-                Ok(()) => {}
-            }
-        }
         Ok(())
     }
 

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 
 use super::ArchiveReader;
-use super::frame::{ANCHORED_OVERHEAD_LEN, Frame};
+use super::frame::ANCHORED_OVERHEAD_LEN;
 use super::index::terms::{TermHasher, ZONE_LEN};
 use super::index::{Placeholder, TailIndex, compute_binding_hash};
 use super::record::{
@@ -197,34 +197,6 @@ impl ArchiveReader {
                 encode_placeholder(range, requests)
             }
             _ => None,
-        }
-    }
-
-    /// Replaces the placeholders of `range` with the records of this directory's segments that were
-    /// renamed with `prefix`, if a later record shows that those are of the same history.
-    pub(super) fn repair_from_renamed(&self, prefix: &str, range: Range<u64>) -> Result<()> {
-        let mut end = range.end;
-        let mut following = Vec::new();
-        loop {
-            let record = self.read_raw(end, self.get_flushed_len(), 0)?;
-            let Ok(frame) = Frame::decode(&record, end) else { return Ok(()) };
-            // Two histories can have the same blob at one offset, unless it has an anchor.
-            let is_proof = frame.is_anchored
-                || matches!(
-                    parse_records_at(&record, end).next(),
-                    Some(Ok((_, ArchiveRecord::Binding(_))))
-                );
-            end += record.len() as u64;
-            following.extend(record);
-            if is_proof {
-                break;
-            }
-        }
-        let copy =
-            self.catalog.segments.read_renamed(prefix, range.start, (end - range.start) as usize);
-        match copy.filter(|copy| copy.ends_with(&following)) {
-            Some(copy) => self.repair(range.start, &copy),
-            None => Ok(()),
         }
     }
 

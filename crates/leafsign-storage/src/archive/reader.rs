@@ -123,7 +123,8 @@ impl ArchiveReader {
     /// record is damaged, or has an overlay.
     pub fn has_unverified_blob_bytes(&self, offset: u64, position: usize, expected: &[u8]) -> bool {
         let start = offset + (BLOB_PREFIX_LEN + position) as u64;
-        self.catalog.segments.read_renamed("", start, expected.len()).as_deref() == Some(expected)
+        let result = self.catalog.segments.read_renamed("", start..start + expected.len() as u64);
+        result.is_ok_and(|(bytes, is_readable)| is_readable && bytes == expected)
     }
 
     /// Returns the concatenated bytes of blobs `indices` of a run of `blob_len` bytes each, which

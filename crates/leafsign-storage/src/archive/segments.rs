@@ -18,17 +18,17 @@ use super::record::{
     ArchiveRecord, describe_damage, has_placeholder, parse_records_at, verify_received_records,
 };
 use super::remote::RemoteFiles;
+use super::retained::RetainedSegments;
 use super::segment_names::FILE_HEADER_LEN;
 pub use super::segment_names::{format_file_name, parse_file_name};
 use crate::document::{decode_document, encode_document};
 use crate::error::ensure_argument;
+use crate::file_system::blocks::{read_readable_blocks, splits_unreadable_block};
 use crate::sync_job::FailureLatch;
 use crate::{File, FileSystem, Result, StorageError};
 
 pub const PLACEHOLDER_DETAIL: &str = "is damaged, and no peer has supplied it";
 const FORMAT_VERSION: u32 = 2;
-/// What a file system reads or writes as a whole.
-const BLOCK_LEN: u64 = 4096;
 const MAX_OPEN_FILE_COUNT: usize = 32;
 /// Further damage is found by the scrub.
 const MAX_SUSPECT_COUNT: usize = 64;
@@ -46,6 +46,9 @@ pub struct Segments {
     open_files: Mutex<VecDeque<(u64, Arc<dyn File>)>>,
     /// Held exclusively to create or remove files, so that no stale handle enters `open_files`.
     directory_lock: RwLock<()>,
+    /// Held to write a segment, so that no write goes to a file that is being replaced.
+    write_lock: Mutex<()>,
+    pub retained: RetainedSegments,
     unsynced: Mutex<Unsynced>,
     latch: Mutex<FailureLatch>,
     /// Offsets at which a read of a record failed. They need not be the start of a record.
@@ -89,6 +92,8 @@ impl Segments {
             flushed_len: AtomicU64::new(0),
             open_files: Mutex::default(),
             directory_lock: RwLock::default(),
+            write_lock: Mutex::default(),
+            retained: RetainedSegments::default(),
             unsynced: Mutex::default(),
             latch: Mutex::default(),
             suspects: Mutex::default(),
@@ -154,14 +159,29 @@ impl Segments {
         Ok(bytes)
     }
 
-    /// Returns `len` bytes from `offset` of the segments whose names have `prefix` in front.
-    pub fn read_renamed(&self, prefix: &str, offset: u64, len: usize) -> Option<Vec<u8>> {
-        let mut bytes = vec![0; len];
-        for (number, position, range) in self.split_range(offset, len) {
+    /// Returns `range` of the segments whose names have `prefix` in front, with zeros for what is missing
+    /// or unreadable, and whether no block was unreadable.
+    pub fn read_renamed(&self, prefix: &str, range: Range<u64>) -> Result<(Vec<u8>, bool)> {
+        let (mut bytes, mut is_readable) = (vec![0; range.clone().count()], true);
+        for (number, position, indexes) in self.split_range(range.start, bytes.len()) {
             let name = format!("{prefix}{}", format_file_name(number));
-            self.file_system.open_file(&name).ok()??.read_at(position, &mut bytes[range]).ok()?;
+            if let Some(file) = self.file_system.open_file(&name)? {
+                is_readable &= read_readable_blocks(&*file, position, &mut bytes[indexes])?;
+            }
         }
-        Some(bytes)
+        Ok((bytes, is_readable))
+    }
+
+    /// Returns the bytes of `range` before the first segment that exists with `prefix` in front of its name.
+    pub fn count_unrenamed_bytes(&self, prefix: &str, range: Range<u64>) -> Result<usize> {
+        let len = range.clone().count();
+        for (number, _, indexes) in self.split_range(range.start, len) {
+            let name = format!("{prefix}{}", format_file_name(number));
+            if self.file_system.open_file(&name)?.is_some() {
+                return Ok(indexes.start);
+            }
+        }
+        Ok(len)
     }
 
     /// Makes reads return `placeholder` at `offset`, and changes no file.
@@ -282,6 +302,7 @@ impl Segments {
 
     /// Writes `bytes` at `offset`, and creates the segments that are missing.
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        let _guard = self.write_lock.lock();
         for (number, position, range) in self.split_range(offset, bytes.len()) {
             let file = self.open_or_create_segment(number)?;
             file.write_at(position, &bytes[range])?;
@@ -290,13 +311,23 @@ impl Segments {
         Ok(())
     }
 
-    /// Like [`Self::write_at`], and also cuts off what a damaged file has beyond its segment.
+    /// Like [`Self::write_at`], for verified `bytes` below the flushed length. It also cuts off what a
+    /// damaged file has beyond its segment.
+    ///
+    /// It writes over an unreadable block only if `bytes` cover that whole block. Otherwise it retains the
+    /// file, and writes to a copy. If it cannot, it returns `InvalidArgument`.
     pub fn repair_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         let max_file_len = FILE_HEADER_LEN + self.segment_len;
-        for (number, ..) in self.split_range(offset, bytes.len()) {
+        for (number, position, range) in self.split_range(offset, bytes.len()) {
             let file = self.open_or_create_segment(number)?;
-            if file.get_len()? > max_file_len {
-                file.set_len(max_file_len)?;
+            let is_oversized = file.get_len()? > max_file_len;
+            let cut = if is_oversized { max_file_len..max_file_len } else { 0..0 };
+            let ranges = [position..position + range.len() as u64, cut];
+            match ranges.map(|range| splits_unreadable_block(&*file, range)) {
+                [Ok(true), _] | [_, Ok(true)] => self.replace_segment(number, &*file)?,
+                [Err(error @ StorageError::Io { .. }), _] => return Err(error),
+                _ if is_oversized => file.set_len(max_file_len)?,
+                _ => {}
             }
         }
         self.write_at(offset, bytes)?;
@@ -518,24 +549,20 @@ impl Segments {
         if file.is_remote() {
             return Ok(file);
         }
-        let header = match file.read_range(0, FILE_HEADER_LEN as usize) {
-            Err(error) if error.is_unreadable() => return Err(error),
-            result => result.map_err(StorageError::classify_read_error)?,
-        };
-        let expected_header = self.encode_header(number);
-        match decode_document(&name, FORMAT_VERSION, &header) {
-            Ok(_) if header == expected_header => {}
-            Ok(_) => {
-                let cause = format!("its header does not match segment {number}");
-                return Err(StorageError::from_corruption(&name, cause));
+        // The header follows from the name, and the records have their own checksums. So no read or
+        // append needs it, and an unreadable one stays as it is.
+        let (expected_header, mut header) = (self.encode_header(number), [0; FILE_HEADER_LEN as _]);
+        if read_readable_blocks(&*file, 0, &mut header)? && header[..] != expected_header {
+            // A misdirected block can be a valid document of another kind, with that kind's version.
+            if let Err(error @ StorageError::UnsupportedVersion { found, .. }) =
+                decode_document(&name, FORMAT_VERSION, &header)
+                && header[..] == self.encode_versioned_header(found, number)
+            {
+                return Err(error);
             }
-            // The header follows from the name, and the records have their own checksums.
-            Err(error) if error.is_corruption() => {
-                tracing::warn!(%error, "rewriting the header of an archive segment");
-                file.write_at(0, &expected_header)?;
-                self.unsynced.lock().files.insert(number, file.clone());
-            }
-            Err(error) => return Err(error),
+            tracing::warn!(name, "rewriting the header of an archive segment");
+            file.write_at(0, &expected_header)?;
+            self.unsynced.lock().files.insert(number, file.clone());
         }
         let mut open_files = self.open_files.lock();
         open_files.push_back((number, file.clone()));
@@ -549,28 +576,37 @@ impl Segments {
         if let Ok(file) = self.open_segment(number) {
             return Ok(file);
         }
-        let _guard = self.directory_lock.write();
-        match self.open_file(number) {
-            Err(error) if error.is_corruption() => {
-                let file = self.file_system.create_file(&format_file_name(number))?;
-                file.write_at(0, &self.encode_header(number))?;
-                self.unsynced.lock().has_directory_change = true;
-                Ok(file)
-            }
-            // The other blocks may hold the only copy of their records.
-            Err(error) if error.is_unreadable() => {
-                let file = self.file_system.open_file(&format_file_name(number))?.ok_or(error)?;
-                let mut block = self.encode_header(number);
-                block.resize(file.get_len()?.clamp(FILE_HEADER_LEN, BLOCK_LEN) as usize, 0);
-                file.write_at(0, &block).map(|()| file)
-            }
-            result => result,
+        let (_guard, name) = (self.directory_lock.write(), format_file_name(number));
+        if self.file_system.open_file(&name)?.is_some() {
+            return self.open_file(number);
         }
+        let file = self.file_system.create_file(&name)?;
+        file.write_at(0, &self.encode_header(number))?;
+        self.unsynced.lock().has_directory_change = true;
+        Ok(file)
+    }
+
+    /// Retains `file`, which is segment `number`, and gives its name to a copy of its readable blocks.
+    fn replace_segment(&self, number: u64, file: &dyn File) -> Result<()> {
+        let (file_system, max_len) = (&*self.file_system, FILE_HEADER_LEN + self.segment_len);
+        ensure_argument!(!file.is_remote(), "the unfinished segment {number} is unreadable");
+        let free_len = file_system.get_free_bytes()?;
+        ensure_argument!(
+            free_len >= 2 * max_len,
+            "segment {number} has an unreadable block, and {free_len} free bytes are too few for its copy"
+        );
+        let _guards = (self.write_lock.lock(), self.directory_lock.write());
+        self.close_files();
+        self.retained.replace_segment(file_system, (number, file), &self.encode_header(number), max_len)
     }
 
     pub fn encode_header(&self, number: u64) -> Vec<u8> {
+        self.encode_versioned_header(FORMAT_VERSION, number)
+    }
+
+    fn encode_versioned_header(&self, version: u32, number: u64) -> Vec<u8> {
         let fields = [number * self.segment_len, self.segment_len].map(u64::to_le_bytes);
-        encode_document(FORMAT_VERSION, fields.as_flattened())
+        encode_document(version, fields.as_flattened())
     }
 }
 

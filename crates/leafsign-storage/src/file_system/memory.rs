@@ -1,12 +1,13 @@
 //! A simulated disk with power loss and injected faults.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
 
+use super::blocks::BLOCK_LEN;
 use super::{File, FileSystem};
 use crate::error::EIO;
 use crate::{Result, StorageError};
@@ -24,7 +25,9 @@ impl MemoryFileSystem {
     pub fn deep_copy(&self) -> Self {
         let mut disk = self.0.lock().clone();
         disk.faults = Faults::default();
-        disk.inodes.values_mut().for_each(|inode| inode.handle_counter = Arc::default());
+        for inode in disk.inodes.values_mut() {
+            (inode.handle_counter, inode.unreadable_blocks) = Default::default();
+        }
         Self(Arc::new(Mutex::new(disk)))
     }
 
@@ -85,6 +88,19 @@ impl MemoryFileSystem {
         let mut disk = self.0.lock();
         let inode_id = disk.entries[name];
         disk.faults.unreadable_bytes.push((inode_id, position));
+    }
+
+    /// Makes each read of the block at `position` of the file `name` fail, and each write to a part of that
+    /// block, as a file system does. A write of the whole block ends the error, and a power loss does not.
+    pub fn set_block_unreadable(&self, name: &str, position: u64) {
+        let mut disk = self.0.lock();
+        let inode_id = disk.entries[name];
+        disk.get_inode(inode_id).unreadable_blocks.insert(position / BLOCK_LEN);
+    }
+
+    /// Ends the errors of [`Self::set_block_unreadable`]. The blocks have their earlier bytes.
+    pub fn clear_unreadable_blocks(&self) {
+        self.0.lock().inodes.values_mut().for_each(|inode| inode.unreadable_blocks.clear());
     }
 
     /// Returns the sum of the file lengths.
@@ -204,6 +220,10 @@ impl MemoryFile {
         }
     }
 
+    fn create_device_error(&self, operation: &'static str) -> StorageError {
+        StorageError::from_io(operation, &self.name, io::Error::from_raw_os_error(EIO))
+    }
+
     fn start_modification(&self, operation: &'static str) -> Result<MutexGuard<'_, Disk>> {
         let mut disk = self.lock_disk(operation)?;
         disk.faults.count_operation(operation, &self.name)?;
@@ -218,18 +238,19 @@ impl File for MemoryFile {
 
     fn set_len(&self, len: u64) -> Result<()> {
         let mut disk = self.start_modification("truncate")?;
-        disk.get_inode(self.inode_id).add_write(Write::SetLen(len as usize));
+        let inode = disk.get_inode(self.inode_id);
+        inode.unreadable_blocks.split_off(&len.div_ceil(BLOCK_LEN));
+        inode.add_write(Write::SetLen(len as usize));
         Ok(())
     }
 
     fn read_at(&self, offset: u64, output: &mut [u8]) -> Result<()> {
         let mut disk = self.lock_disk("read")?;
-        if disk.faults.unreadable_bytes.iter().any(self.create_range_filter(offset, output.len())) {
-            return Err(StorageError::from_io(
-                "read",
-                &self.name,
-                io::Error::from_raw_os_error(EIO),
-            ));
+        let blocks = offset / BLOCK_LEN..(offset + output.len() as u64).div_ceil(BLOCK_LEN);
+        if disk.faults.unreadable_bytes.iter().any(self.create_range_filter(offset, output.len()))
+            || disk.get_inode(self.inode_id).unreadable_blocks.range(blocks).next().is_some()
+        {
+            return Err(self.create_device_error("read"));
         }
         let data = &disk.get_inode(self.inode_id).data;
         let Some(bytes) = data.get(offset as usize..offset as usize + output.len()) else {
@@ -241,6 +262,13 @@ impl File for MemoryFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         let mut disk = self.start_modification("write")?;
+        let range = offset..offset + bytes.len() as u64;
+        let blocks = &mut disk.get_inode(self.inode_id).unreadable_blocks;
+        let is_split = |edge: u64| !edge.is_multiple_of(BLOCK_LEN) && blocks.contains(&(edge / BLOCK_LEN));
+        if is_split(range.start) || is_split(range.end) {
+            return Err(self.create_device_error("write"));
+        }
+        blocks.retain(|index| !range.contains(&(index * BLOCK_LEN)));
         let is_overwritten = self.create_range_filter(offset, bytes.len());
         disk.faults.unreadable_bytes.retain(|byte| !is_overwritten(byte));
         let free_len = disk.get_free_len();
@@ -351,6 +379,8 @@ struct Inode {
     data: Vec<u8>,
     synced_data: Vec<u8>,
     unsynced_writes: Vec<Write>,
+    /// By index.
+    unreadable_blocks: BTreeSet<u64>,
     /// Every open handle holds a clone.
     handle_counter: Arc<()>,
 }

@@ -1,5 +1,6 @@
 //! The interface between storage and the disk.
 
+pub mod blocks;
 #[cfg(any(test, feature = "simulation"))]
 mod memory;
 mod os;

@@ -202,19 +202,6 @@ fn does_not_open_with_an_unreadable_last_block() {
 }
 
 #[test]
-fn repair_of_an_unreadable_header_keeps_the_other_blocks() {
-    let disk = MemoryFileSystem::new();
-    let options = StorageOptions { archive_segment_len: 1 << 20, ..create_options() };
-    let mut archive = Archive::open(share_disk(&disk), &options, 0).unwrap();
-    let (len, reader) = (fill_archive(&mut archive, 0..BINDING_COUNT), archive.create_reader());
-    let (segment, records) = (read_file(&disk, FIRST_SEGMENT), reader.read_raw(0, len, 5000));
-    disk.set_unreadable(FIRST_SEGMENT, 0);
-    scrub_once(&reader);
-    reader.repair(0, &records.unwrap()).unwrap();
-    assert!(read_file(&disk, FIRST_SEGMENT) == segment);
-}
-
-#[test]
 fn rebuilds_only_the_run_whose_footer_is_damaged_or_whose_file_is_missing() {
     let (intact_disk, len) = create_filled_disk(1500);
     let names = list_files(&intact_disk, RUN_PREFIX);

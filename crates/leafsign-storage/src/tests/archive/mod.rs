@@ -7,6 +7,7 @@ mod placeholders;
 mod prefix;
 mod search;
 mod unknown_requests;
+mod unreadable;
 
 use fastrand::Rng;
 use proptest::prelude::*;
