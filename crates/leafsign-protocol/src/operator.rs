@@ -117,6 +117,8 @@ pub enum OperatorRequest {
     ReloadKeyEncryptionKey,
     /// An encoded `leafsign_storage::HistoryRequest`; answered with `Chunk`. From cluster version 5 on.
     ReadHistory(Bytes),
+    /// Makes the replica read these ranges of its archive; answered with `RangeState`. From wire version 7 on.
+    CheckRanges(Vec<std::ops::Range<u64>>),
 }
 
 /// The requests that a certificate may send.
@@ -211,6 +213,18 @@ pub enum OperatorReply {
     PartialCheckpoint(PartialCheckpoint),
     Chunk(Bytes),
     Links(Vec<LinkStatus>),
+    /// The highest state of any of the ranges.
+    RangeState(RangeState),
+}
+
+/// Whether a replica has records in a range of the archive.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub enum RangeState {
+    /// It has only placeholders, damaged bytes or none.
+    Missing,
+    /// It has not read the range, a read has failed, or a renamed segment has records there.
+    Unknown,
+    Present,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, thiserror::Error)]

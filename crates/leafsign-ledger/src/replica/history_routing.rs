@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use leafsign_protocol::operator::{CatchUpStatus, OperatorReply, OperatorReplyFrame};
-use leafsign_protocol::{Address, Priority, Slot, SlotSet};
+use leafsign_protocol::{Address, Priority, Slot};
 
-use super::copies::select_full_copies;
 use super::history_copy::{HistoryEvent, HistorySource};
 use super::messages::PeerMessage;
 use super::{Action, Replica};
@@ -27,21 +26,6 @@ impl Replica {
         self.is_partial()
             && (self.peers.list_answering(self.now.monotonic))
                 .any(|peer| peer.get_status().is_ready && !peer.is_partial())
-    }
-
-    /// Returns the replicas that answer, this one included, and whose disks hold the whole history.
-    pub(super) fn list_full_copies(&self) -> Vec<Slot> {
-        let own = self.get_peer_status();
-        let peers = self.peers.list_answering(self.now.monotonic);
-        let peers = peers.map(|peer| (peer.get_status(), peer.is_partial()));
-        select_full_copies(&Vec::from_iter(peers.chain([(&own, self.is_partial())])))
-    }
-
-    pub(super) fn list_ready_full_copies(&self) -> SlotSet {
-        let peers = self.peers.list_answering(self.now.monotonic);
-        let peers = peers.filter(|peer| peer.get_status().is_ready && !peer.is_partial());
-        let own_slot = (self.is_ready() && !self.is_partial()).then_some(self.config.slot);
-        peers.map(|peer| peer.get_slot()).chain(own_slot).collect()
     }
 
     pub(super) fn describe_history_copy(&self) -> Option<CatchUpStatus> {

@@ -114,7 +114,9 @@ impl Replica {
                 damaged_offsets,
                 has_new_placeholder,
                 unindexed_offset,
+                missing,
             } => {
+                self.scrub.record_missing_ranges(install_count, missing);
                 self.scrub.record_placeholders(has_new_placeholder, unindexed_offset);
                 if unindexed_offset.is_some() {
                     self.start_read(Read::SaveTailIndex, actions);

@@ -17,7 +17,7 @@ use crate::ReplicaError;
 use crate::state::{Reply, StateDigest};
 use crate::storage::ScrubCursor;
 use crate::timing::OPERATOR_TIMEOUT;
-use crate::work::{ApplyTask, Caller, Job, LogTask, Read, Task};
+use crate::work::{ApplyTask, Caller, Job, LogTask, Read, ScrubOrigin, ScrubPlan, Task};
 
 /// Checkpoints and their exports.
 impl Replica {
@@ -126,6 +126,9 @@ impl Replica {
 /// The scrub and the disk space.
 impl Replica {
     pub(super) fn poll_scrub(&mut self, actions: &mut Vec<Action>) {
+        if self.create_archive_report().missing.is_none() {
+            self.scrub.suspect_damage(self.now.monotonic);
+        }
         let event = self.scrub.poll(self.now.monotonic, self.summary.archive_len);
         self.route_scrub_event(event, actions);
         self.request_tree_checks(actions);
@@ -138,7 +141,9 @@ impl Replica {
         for item in items {
             let Err(Refusal::RecordDamaged { offset }) = item.result else { continue };
             self.scrub.record_waiting_request(now);
-            if !self.scrub.is_record_lost(offset, &self.peers.list_repair_sources(now)) {
+            if !self.scrub.is_record_lost(offset, &self.peers.list_repair_sources(now))
+                && !self.is_lost_on_all_replicas(offset)
+            {
                 item.result = Err(Refusal::TreeNotReady);
             }
         }
@@ -176,6 +181,13 @@ impl Replica {
         }
         let (now, sources) =
             (self.now.monotonic, self.peers.list_repair_sources(self.now.monotonic));
+        let (accepted_losses, reports) =
+            (&self.summary.accepted_losses, self.list_archive_reports());
+        let unaccepted = damaged_offsets
+            .iter()
+            .copied()
+            .filter(|it| !accepted_losses.covers_range(&(*it..it + 1)));
+        self.scrub.find_suppliers(unaccepted, &reports[1..]);
         let event =
             self.scrub.handle_scrubbed(now, cursor, damaged_offsets, (install_count, &sources));
         self.route_scrub_event(event, actions);
@@ -216,35 +228,38 @@ impl Replica {
         event: Option<ScrubEvent>,
         actions: &mut Vec<Action>,
     ) {
+        let Some(event) = event else { return };
+        let accepted_losses = self.summary.accepted_losses.clone();
         let job = match event {
-            None => return,
-            Some(ScrubEvent::Verify { cursor, byte_count }) => {
+            ScrubEvent::Verify { cursor, byte_count } => {
                 let sources = self.peers.list_repair_sources(self.now.monotonic);
                 let lost_offsets = self.scrub.list_lost_offsets(&sources);
                 let unindexed_offset = self
                     .scrub
                     .get_unindexed_offset()
                     .filter(|_| self.allows_unknown_placeholders());
-                Job::scrub_archive(
-                    self.summary.install_count,
-                    cursor,
+                let plan = ScrubPlan {
                     byte_count,
                     lost_offsets,
                     unindexed_offset,
-                    self.get_unverified_prefix_len(),
-                )
+                    prefix_len: self.get_unverified_prefix_len(),
+                    resumption_offsets: self.list_resumption_offsets(),
+                };
+                let install_count = self.summary.install_count;
+                Job::scrub_archive(ScrubOrigin { install_count, cursor, accepted_losses }, plan)
             }
-            Some(ScrubEvent::Repair { install_count, cursor, offset, records, is_verified }) => {
-                Job::repair_archive(install_count, cursor, offset, records, is_verified)
+            ScrubEvent::Repair { install_count, cursor, offset, records, is_verified } => {
+                let origin = ScrubOrigin { install_count, cursor, accepted_losses };
+                Job::repair_archive(origin, offset, records, is_verified)
             }
-            Some(ScrubEvent::Request { peer, sequence, offset }) if self.repairs_blocks(offset) => {
+            ScrubEvent::Request { peer, sequence, offset } if self.repairs_blocks(offset) => {
                 let message = PeerMessage::PrefixRequest {
                     sequence,
                     request: PrefixRequest::Blocks { offset },
                 };
                 return self.send_to_peer(peer, Priority::Log, message, actions);
             }
-            Some(ScrubEvent::Request { peer, sequence, offset }) => {
+            ScrubEvent::Request { peer, sequence, offset } => {
                 // The peer answers only if its history has this replica's mark.
                 let Some(checkpoint) = self.summary.mark else { return };
                 let end = self.summary.archive_len;

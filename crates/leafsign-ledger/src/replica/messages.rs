@@ -187,6 +187,8 @@ pub struct StatusReport {
     pub replicas: Appended<Option<Arc<leafsign_protocol::ReplicaSet>>>,
     /// Those of the sender's configuration. A replica that was started before a change lacks some.
     pub regions: Appended<consensus::Regions>,
+    /// `None` from release 0.5.0.
+    pub archive: Appended<Option<super::maintenance::ArchiveReport>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

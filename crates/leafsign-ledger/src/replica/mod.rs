@@ -15,6 +15,7 @@ mod catch_up_routing;
 mod completions;
 mod confirmations;
 mod copies;
+mod copy_routing;
 mod dispatcher;
 mod eligibility;
 mod entry_times;

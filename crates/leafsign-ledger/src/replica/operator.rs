@@ -84,6 +84,9 @@ impl Replica {
                 return Ok(self.summary.header.has_version_5()
                     && decode(&bytes).is_ok_and(|it| self.read_history(caller, it, actions)));
             }
+            OperatorRequest::CheckRanges(ranges) => {
+                return Ok(self.check_ranges(caller, ranges, actions));
+            }
             OperatorRequest::GetStatus => {
                 self.describe_status(StatusRecipient::Operator(caller), actions)
             }
@@ -112,6 +115,9 @@ impl Replica {
                 self.commit_restore(caller, epoch, actions)
             }
             request => {
+                if let OperatorRequest::AcceptLostRecords { ranges } = &request {
+                    self.check_loss(ranges)?;
+                }
                 let proposal =
                     self.create_proposal(request, certificate).map_err(OperatorError::Refused)?;
                 return Ok(proposal.is_some_and(|proposal| self.propose_for(caller, proposal)));

@@ -249,6 +249,7 @@ impl Peers {
                     revocations,
                     details: Appended(details),
                     regions: Appended::default(),
+                    archive: Appended::default(),
                     replicas: Appended::default(),
                 },
             )
@@ -353,6 +354,10 @@ impl Peer {
 
     pub fn is_prefix_unverified(&self) -> bool {
         self.report.details.0.is_prefix_unverified
+    }
+
+    pub fn find_archive_report(&self) -> Option<&super::maintenance::ArchiveReport> {
+        self.report.archive.0.as_ref()
     }
 
     pub fn is_partial(&self) -> bool {

@@ -98,14 +98,7 @@ impl Replica {
             lost_ranges: Appended(
                 self.summary.unknown_ranges.iter().take(MAX_LOST_RANGE_COUNT).cloned().collect(),
             ),
-            placeholder_ranges: Appended(
-                self.summary
-                    .placeholder_ranges
-                    .iter()
-                    .take(MAX_LOST_RANGE_COUNT)
-                    .cloned()
-                    .collect(),
-            ),
+            placeholder_ranges: Appended(self.list_unavailable_ranges(MAX_LOST_RANGE_COUNT)),
             accepted_loss_len: Appended(self.summary.accepted_losses.count_bytes()),
             catch_up: Appended(self.describe_catch_up()),
             full_copies: Appended(Some(self.list_full_copies())),

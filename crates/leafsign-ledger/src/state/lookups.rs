@@ -59,6 +59,10 @@ impl AcceptedLosses {
         self.0.iter().any(|accepted| accepted.start <= range.start && range.end <= accepted.end)
     }
 
+    pub fn as_ranges(&self) -> &[Range<u64>] {
+        &self.0
+    }
+
     pub fn count_bytes(&self) -> u64 {
         self.0.iter().map(|range| range.end - range.start).sum()
     }

@@ -16,7 +16,9 @@ use super::computed_summaries::ComputedSummaries;
 use super::tree_search::TreeSearches;
 use crate::ReplicaError;
 use crate::state::{HashedTrees, KeyIndex, StateDigest};
-use crate::storage::{ArchiveReader, Fetch, FileSystem, LeafFiles, PartialCopy, ScrubCursor};
+use crate::storage::{
+    ArchiveReader, Fetch, FileSystem, LeafFiles, MissingRanges, PartialCopy, ScrubCursor,
+};
 use crate::vault::{GeneratedKey, KeyEncryptionKey, PartialKey};
 
 /// A pool of threads with its own bounded queue, so that no kind of work starves another.
@@ -201,6 +203,7 @@ pub enum JobOutput {
         /// The first of those for which the job could create no placeholder.
         unindexed_offset: Option<u64>,
         has_new_placeholder: bool,
+        missing: MissingRanges,
     },
     /// A read met damage in the archive, or bytes that are not fetched. The signer repeats it, once `waiter` is declined.
     ReadFailed {

@@ -54,6 +54,7 @@ use self::index::partition::HashRange;
 pub use self::index::{CachedIdHash, IndexFileVerifier, PlannedLookup, TermHasher};
 use self::index::{Catalog, RequestIndex};
 pub use self::index_check::{IndexCheck, IndexCheckStep};
+pub use self::lost_ranges::MissingRanges;
 pub use self::partial::{FetchLimits, PartialCopy};
 pub use self::reader::ArchiveReader;
 #[cfg(feature = "simulation")]

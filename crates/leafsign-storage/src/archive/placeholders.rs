@@ -101,7 +101,7 @@ impl ArchiveReader {
                 segments.add_unrequested(start);
             } else if proofs.is_some() && self.is_placeholder(start) {
                 // The block's first record may be proven, and then no longer asks the peers for it.
-                segments.add_placeholder_suspect(start);
+                segments.add_placeholder_suspect(start..end);
             }
             self.catalog.record_repair();
             (start, is_inserted) = (end, true);

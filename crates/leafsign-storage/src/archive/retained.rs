@@ -104,7 +104,11 @@ impl RetainedSegments {
             let name = format!("{prefix}{}", format_file_name(number));
             if file_system.open_file(&name)?.is_some() {
                 let retained_name = segment.format_name();
-                tracing::warn!(name, retained_name, "keeping a segment that has an unreadable block");
+                tracing::warn!(
+                    name,
+                    retained_name,
+                    "keeping a segment that has an unreadable block"
+                );
                 file_system.rename_file(&name, &retained_name)?;
                 file_system.sync_directory()?;
                 self.0.lock().insert(segment);

@@ -63,7 +63,8 @@ impl ArchiveReader {
         self.catalog.segments.get_first_suspect().is_some()
     }
 
-    /// Returns the offsets of the damaged records and placeholders, each at or shortly before a failed read.
+    /// Returns the offsets of the damaged records and placeholders, each at or shortly before a failed read,
+    /// and the start of each lost range.
     /// It dismisses the reads that failed only because of their arguments.
     pub fn list_damage(&self) -> Result<BTreeSet<u64>> {
         let (segments, mut offsets) = (&self.catalog.segments, BTreeSet::new());
@@ -95,6 +96,7 @@ impl ArchiveReader {
                 }
             }
         }
+        offsets.extend(self.list_lost_starts());
         Ok(offsets)
     }
 
@@ -307,7 +309,7 @@ impl ArchiveReader {
             let starts = scan_start..cursor.offset;
             match segments.scan_records(starts.clone(), |range, record| {
                 if let ArchiveRecord::Placeholder(_) = record {
-                    segments.add_placeholder_suspect(range.start);
+                    segments.add_placeholder_suspect(range);
                 }
                 ControlFlow::Continue(())
             }) {

@@ -67,12 +67,23 @@ pub struct Segments {
     pub lost_ranges: Mutex<LostRanges>,
 }
 
-/// The ranges that hold only placeholders.
+/// See `lost_ranges.rs`.
 #[derive(Default)]
 pub struct LostRanges {
+    /// The ranges that hold only placeholders.
     pub ranges: Arc<RangeSet<u64>>,
+    /// The candidates for `ranges` whose read has failed.
+    pub unread_ranges: RangeSet<u64>,
     /// The repair count and the candidates that `ranges` was computed from.
     pub inputs: (u64, RangeSet<u64>),
+    /// Whether the archive had no remote file at that time.
+    pub is_whole: bool,
+    /// The ranges that were written, or have lost their overlays, since then.
+    pub changed_ranges: RangeSet<u64>,
+    /// Selects the next of `ranges` whose files are read again.
+    pub probe_count: usize,
+    /// Every placeholder that a scan has passed, also if a repair has replaced it since.
+    scanned_ranges: RangeSet<u64>,
 }
 
 #[derive(Default)]
@@ -165,7 +176,7 @@ impl Segments {
         let (mut bytes, mut is_readable) = (vec![0; range.clone().count()], true);
         for (number, position, indexes) in self.split_range(range.start, bytes.len()) {
             let name = format!("{prefix}{}", format_file_name(number));
-            if let Some(file) = self.file_system.open_file(&name)? {
+            if let Some(file) = self.remote.disk.open_file(&name)? {
                 is_readable &= read_readable_blocks(&*file, position, &mut bytes[indexes])?;
             }
         }
@@ -190,12 +201,12 @@ impl Segments {
         self.overlays.write().insert(offset, placeholder);
     }
 
-    /// Returns the overlays, and the first byte of each placeholder that a scan has passed recently.
+    /// Returns the overlays, and each placeholder that a scan has passed.
     pub fn list_placeholder_candidates(&self) -> RangeSet<u64> {
         let mut ranges = RangeSet::from_iter(
             self.overlays.read().iter().map(|(start, bytes)| *start..start + bytes.len() as u64),
         );
-        ranges.extend(self.placeholder_suspects.lock().iter().map(|start| *start..start + 1));
+        ranges.extend(self.lost_ranges.lock().scanned_ranges.iter().cloned());
         ranges
     }
 
@@ -206,13 +217,15 @@ impl Segments {
     }
 
     /// Removes all overlays if the files' records under the one at `offset` are valid again.
-    pub fn remove_outdated_overlays(&self, offset: u64) {
-        let Some(mut bytes) = self.overlays.read().get(&offset).cloned() else { return };
-        if self.read_files(offset, &mut bytes).is_ok()
-            && verify_received_records(&bytes, offset).is_ok()
-        {
+    /// Returns whether it did.
+    pub fn remove_outdated_overlays(&self, offset: u64) -> bool {
+        let Some(mut bytes) = self.overlays.read().get(&offset).cloned() else { return false };
+        let is_outdated = self.read_files(offset, &mut bytes).is_ok()
+            && verify_received_records(&bytes, offset).is_ok();
+        if is_outdated {
             self.remove_overlays(0..u64::MAX);
         }
+        is_outdated
     }
 
     /// Returns the end of the valid record at `offset` if that is a placeholder.
@@ -402,8 +415,9 @@ impl Segments {
         suspects
     }
 
-    pub fn add_placeholder_suspect(&self, offset: u64) {
-        push_suspect(&mut self.placeholder_suspects.lock(), offset);
+    pub fn add_placeholder_suspect(&self, range: Range<u64>) {
+        push_suspect(&mut self.placeholder_suspects.lock(), range.start);
+        self.lost_ranges.lock().scanned_ranges.insert(range);
     }
 
     pub fn add_suspect(&self, offset: u64) {
@@ -482,6 +496,7 @@ impl Segments {
 
     /// Removes the overlays that overlap `range`.
     pub fn remove_overlays(&self, range: Range<u64>) {
+        self.lost_ranges.lock().changed_ranges.extend((!range.is_empty()).then(|| range.clone()));
         let mut overlays = self.overlays.write();
         while let Some((&start, overlay)) = overlays.range(..range.end).next_back()
             && start + overlay.len() as u64 > range.start
@@ -597,7 +612,12 @@ impl Segments {
         );
         let _guards = (self.write_lock.lock(), self.directory_lock.write());
         self.close_files();
-        self.retained.replace_segment(file_system, (number, file), &self.encode_header(number), max_len)
+        self.retained.replace_segment(
+            file_system,
+            (number, file),
+            &self.encode_header(number),
+            max_len,
+        )
     }
 
     pub fn encode_header(&self, number: u64) -> Vec<u8> {

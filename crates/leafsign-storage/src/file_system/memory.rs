@@ -264,7 +264,8 @@ impl File for MemoryFile {
         let mut disk = self.start_modification("write")?;
         let range = offset..offset + bytes.len() as u64;
         let blocks = &mut disk.get_inode(self.inode_id).unreadable_blocks;
-        let is_split = |edge: u64| !edge.is_multiple_of(BLOCK_LEN) && blocks.contains(&(edge / BLOCK_LEN));
+        let is_split =
+            |edge: u64| !edge.is_multiple_of(BLOCK_LEN) && blocks.contains(&(edge / BLOCK_LEN));
         if is_split(range.start) || is_split(range.end) {
             return Err(self.create_device_error("write"));
         }

@@ -1,5 +1,6 @@
 //! The components that keep a replica's disk correct and bounded.
 
+mod archive_report;
 mod checkpoints;
 mod disk_space;
 mod exports;
@@ -8,6 +9,7 @@ mod log_erasure;
 mod prefix;
 mod scrub;
 
+pub use self::archive_report::ArchiveReport;
 pub use self::checkpoints::{CheckpointEvent, Checkpoints};
 pub use self::disk_space::{DiskMonitor, FULL_BATCH_INTERVAL, is_ledger_full};
 pub use self::exports::{Chunk, ExportEvent, Exports};

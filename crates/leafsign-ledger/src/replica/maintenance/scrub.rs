@@ -5,14 +5,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use leafsign_protocol::operator::{OperatorReply, OperatorReplyFrame};
+use leafsign_protocol::operator::{OperatorReply, OperatorReplyFrame, RangeState};
 use leafsign_protocol::{Slot, TreeId};
 
+use super::archive_report::{ArchiveReport, RangeList};
 use crate::state::AcceptedLosses;
-use crate::storage::ScrubCursor;
+use crate::storage::{MissingRanges, ScrubCursor};
 use crate::timing::{SCRUB_INTERVAL, SCRUB_PERIOD, STEP_TIMEOUT};
 
 /// Bytes per step, unless a pass would then take longer than [`SCRUB_PERIOD`].
@@ -39,6 +41,17 @@ pub struct Scrub {
     next_sequence: u64,
     /// Whether a task of the applier waits for a repair.
     is_applier_blocked: bool,
+    missing: Option<ExaminedRanges>,
+    /// The sources that report records at an offset which this replica lacks, by that offset.
+    suppliers: BTreeMap<u64, Vec<Slot>>,
+}
+
+/// The result of the latest job.
+#[derive(Clone, Debug)]
+struct ExaminedRanges {
+    install_count: u64,
+    is_archive_whole: bool,
+    ranges: Arc<RangeList>,
 }
 
 /// `Verify` and `Repair` end with [`Scrub::handle_scrubbed`].
@@ -84,7 +97,42 @@ impl Scrub {
             step_interval: SCRUB_INTERVAL,
             next_sequence: entropy,
             is_applier_blocked: false,
+            missing: None,
+            suppliers: BTreeMap::new(),
         }
+    }
+
+    pub fn record_missing_ranges(&mut self, install_count: u64, missing: MissingRanges) {
+        let MissingRanges { ranges, is_archive_whole } = missing;
+        let ranges = Arc::new(RangeList::new(ranges));
+        self.missing = Some(ExaminedRanges { install_count, is_archive_whole, ranges });
+    }
+
+    /// Reports no ranges that were read from an earlier state, or before a partial copy became whole.
+    pub fn create_report(
+        &self,
+        install_count: u64,
+        archive_len: u64,
+        is_partial: bool,
+    ) -> ArchiveReport {
+        let missing = (self.missing.as_ref())
+            .filter(|it| it.install_count == install_count && (it.is_archive_whole || is_partial));
+        ArchiveReport { archive_len, missing: missing.map(|it| it.ranges.clone()) }
+    }
+
+    /// Call it before [`Self::handle_scrubbed`], with the offsets whose loss is not accepted.
+    pub fn find_suppliers(
+        &mut self,
+        damaged_offsets: impl Iterator<Item = u64>,
+        reports: &[(Slot, ArchiveReport)],
+    ) {
+        let list_suppliers = |offset: u64| {
+            let suppliers = (reports.iter())
+                .filter(|(_, it)| it.classify_range(&(offset..offset + 1)) != RangeState::Missing);
+            (offset, Vec::from_iter(suppliers.map(|(slot, _)| *slot)))
+        };
+        let suppliers = damaged_offsets.map(list_suppliers);
+        self.suppliers = suppliers.filter(|(_, slots)| !slots.is_empty()).collect();
     }
 
     /// Returns the lowest offset of a damaged record whose loss is not accepted.
@@ -244,7 +292,8 @@ impl Scrub {
     }
 
     /// Asks for the record with the fewest requests. Each of `sources` is asked for each record
-    /// without a pause; after that, each step sends one request.
+    /// without a pause. After that, each step sends one request, if possible to a source that reports the
+    /// record, and each successful repair sends the next of those.
     fn request_records(
         &mut self,
         now: Duration,
@@ -252,12 +301,20 @@ impl Scrub {
         sources: &[Slot],
     ) -> Option<ScrubEvent> {
         let is_new_step = matches!(self.step, Step::Verifying);
+        let has_repaired = matches!(self.step, Step::Repairing { offset } if !self.request_counts.contains_key(&offset));
         self.step = Step::Waiting { until: now + self.step_interval };
-        let (&offset, request_count) = (self.request_counts.iter_mut())
-            .min_by_key(|(_, count)| **count)
-            .filter(|(_, count)| is_new_step || **count < sources.len())?;
-        let peer = sources[request_count.checked_rem(sources.len())?];
-        *request_count += 1;
+        let counts = self.request_counts.iter().map(|(offset, count)| (*count, *offset));
+        let supplied = counts.clone().filter(|(_, offset)| self.suppliers.contains_key(offset));
+        let ((request_count, offset), peers) = match (counts.clone().min()?, supplied.min()) {
+            (first, _) if first.0 < sources.len() => (first, sources),
+            (_, Some(first)) if is_new_step || has_repaired => {
+                (first, &self.suppliers[&first.1][..])
+            }
+            (first, _) if is_new_step => (first, sources),
+            _ => return None,
+        };
+        let peer = peers[request_count.checked_rem(peers.len())?];
+        self.request_counts.insert(offset, request_count + 1);
         let sequence = self.next_sequence;
         self.next_sequence = sequence.wrapping_add(1);
         self.step =
@@ -268,8 +325,6 @@ impl Scrub {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use leafsign_protocol::operator::OperatorError;
 
     use super::*;

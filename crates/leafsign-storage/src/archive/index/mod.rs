@@ -336,7 +336,7 @@ impl RequestIndex {
                 ArchiveRecord::Blob { .. } => self.insert_record(range, None),
                 ArchiveRecord::Placeholder(requests) => {
                     let placeholder = [Placeholder { range: range.clone(), requests: *requests }];
-                    self.catalog.segments.add_placeholder_suspect(range.start);
+                    self.catalog.segments.add_placeholder_suspect(range.clone());
                     self.placeholders.insert_placeholders(&placeholder);
                     self.open_memtable.placeholders.extend(placeholder);
                     self.insert_record(range, None)
@@ -349,7 +349,7 @@ impl RequestIndex {
     fn add_placeholders(&mut self, run: &Run) {
         self.placeholders.insert_placeholders(&run.footer.placeholders.0);
         if let Some(placeholder) = run.footer.placeholders.0.first() {
-            self.catalog.segments.add_placeholder_suspect(placeholder.range.start);
+            self.catalog.segments.add_placeholder_suspect(placeholder.range.clone());
         }
     }
 

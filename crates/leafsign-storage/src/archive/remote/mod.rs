@@ -4,6 +4,7 @@ pub mod file;
 pub mod request;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -125,6 +126,13 @@ impl RemoteFiles {
         let state = self.state.lock();
         let last = state.as_ref().and_then(|state| state.missing_segments.last());
         last.map_or(0, |numbers| numbers.end * self.segment_len)
+    }
+
+    /// Returns the ranges of the archive whose segments are not whole yet.
+    pub fn list_missing_ranges(&self) -> Vec<Range<u64>> {
+        let state = self.state.lock();
+        let numbers = state.iter().flat_map(|state| state.missing_segments.iter());
+        numbers.map(|it| it.start * self.segment_len..it.end * self.segment_len).collect()
     }
 
     /// The caller holds `write_lock`.

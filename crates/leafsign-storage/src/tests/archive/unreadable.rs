@@ -56,7 +56,8 @@ fn append_keeps_a_first_block_that_is_unreadable_for_a_while() {
 #[test]
 fn append_keeps_the_records_behind_a_misdirected_header() {
     let (_, intact_disk, _) = create_long_archive();
-    let other_header = read_file(&intact_disk, FIRST_SEGMENT)[..SEGMENT_HEADER_LEN as usize].to_vec();
+    let other_header =
+        read_file(&intact_disk, FIRST_SEGMENT)[..SEGMENT_HEADER_LEN as usize].to_vec();
     for header in [other_header, encode_document(1, &[7; 16]), encode_document(9, &[7; 16])] {
         let (mut archive, disk, records) = create_long_archive();
         disk.open_file(LAST_SEGMENT).unwrap().unwrap().write_at(0, &header).unwrap();

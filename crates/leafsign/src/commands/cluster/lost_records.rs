@@ -2,13 +2,17 @@
 
 use std::ops::Range;
 
-use anyhow::{Context, ensure};
-use leafsign_protocol::operator::{OperatorRequest, ReplicaStatus};
+use anyhow::{Context, bail, ensure};
+use leafsign_protocol::Slot;
+use leafsign_protocol::operator::{OperatorReply, OperatorRequest, RangeState, ReplicaStatus};
 use serde_json::json;
 
 use crate::GlobalOptions;
-use crate::operator::OperatorOptions;
+use crate::operator::{Operator, OperatorOptions};
 use crate::output::print_result;
+
+/// The first wire version with [`OperatorRequest::CheckRanges`].
+const CHECK_WIRE_VERSION: u32 = 7;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,6 +22,9 @@ pub struct Args {
     /// Go on although a replica that may still have the records does not answer
     #[arg(long)]
     without_missing_replicas: bool,
+    /// Go on although these running replicas cannot show that they lack the records
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    without_replicas: Vec<String>,
     #[command(flatten)]
     operator: OperatorOptions,
 }
@@ -46,12 +53,51 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         "{} may still have the records; start or reconnect it, or pass --without-missing-replicas",
         missing_names.join(", ")
     );
+    for slot in operator.list_slots() {
+        let status = statuses.iter().find(|status| status.id.slot == slot);
+        if status.is_some() || !leader.missing_replicas.contains(&slot) {
+            let is_excluded = args.without_replicas.contains(&slot.to_string());
+            check_loss(&operator, slot, ranges, is_excluded).await?;
+        }
+    }
     operator
         .call_cluster(|| OperatorRequest::AcceptLostRecords { ranges: ranges.to_vec() })
         .await?;
     print_result(options, &json!({ "byte_count": byte_count, "ranges": ranges }), |_| {
         format!("accepted the loss of {byte_count} bytes of records; their keys sign again")
     })?;
+    Ok(())
+}
+
+/// Fails unless the replica `slot` reads `ranges` now, and lacks them. If it `is_excluded`, only records
+/// that it has fail the check.
+async fn check_loss(
+    operator: &Operator,
+    slot: Slot,
+    ranges: &[Range<u64>],
+    is_excluded: bool,
+) -> anyhow::Result<()> {
+    let cause = match operator.get_wire_version(slot) {
+        Some(..CHECK_WIRE_VERSION) => "its release cannot check them".into(),
+        _ => match operator.call_replica(slot, OperatorRequest::CheckRanges(ranges.into())).await {
+            Ok(OperatorReply::RangeState(RangeState::Missing)) => return Ok(()),
+            Ok(OperatorReply::RangeState(RangeState::Present)) => {
+                bail!(
+                    "{slot} has some of the records; wait until the other replicas have fetched them"
+                )
+            }
+            Ok(_) => {
+                "its disk has an unreadable block there, or a renamed segment has records there"
+                    .into()
+            }
+            Err(error) => error.to_string(),
+        },
+    };
+    ensure!(
+        is_excluded,
+        "{slot} may still have the records: {cause}. See \"Accepting a loss\" in \
+         docs/operating/damaged-archive.md, or pass --without-replicas {slot}"
+    );
     Ok(())
 }
 

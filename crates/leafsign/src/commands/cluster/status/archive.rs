@@ -1,14 +1,34 @@
 //! What the operator should know about partial archives, and the verification of an unanchored prefix.
 
+use leafsign_protocol::Slot;
 use leafsign_protocol::operator::{ArchiveVerification, ReplicaStatus, Role, StalledStage};
 use leafsign_protocol::signer::Readiness;
 
-/// Returns advice while a replica takes part without the old history.
+/// Returns the replicas that answer, and that both the first of `statuses` and they themselves count as full
+/// copies. Returns `None` if the first does not count them.
+pub fn list_full_copies(statuses: &[&ReplicaStatus]) -> Option<Vec<Slot>> {
+    let counted = statuses.first()?.full_copies.0.as_ref()?;
+    let is_full = |status: &&&ReplicaStatus| {
+        let own = status.full_copies.0.as_ref().unwrap_or(counted);
+        [counted, own].iter().all(|slots| slots.contains(&status.id.slot))
+    };
+    Some(statuses.iter().filter(is_full).map(|status| status.id.slot).collect())
+}
+
+/// Returns advice while a replica takes part without the old history, or without records that another has.
 pub fn describe_partial_copies(statuses: &[&ReplicaStatus]) -> Option<String> {
+    let (names, activity) = match format_partial_copies(statuses) {
+        Some(names) => (names, "fetches the old history in the background"),
+        None => {
+            let full_copies = list_full_copies(statuses)?;
+            let ready = statuses.iter().filter(|status| status.readiness == Readiness::Ready);
+            let names = format_names(ready.filter(|it| !full_copies.contains(&it.id.slot)))?;
+            (names, "fetches the records of its archive that only another replica has")
+        }
+    };
     Some(format!(
-        "not a full copy yet: {}. Such a replica votes, and fetches the old history in the background. \
-         Replace no other replica's disk until it has finished.",
-        format_partial_copies(statuses)?
+        "not a full copy yet: {names}. Such a replica votes, and {activity}. \
+         Replace no other replica's disk until it has finished."
     ))
 }
 
@@ -37,8 +57,11 @@ fn is_partial_copy(status: &ReplicaStatus) -> bool {
 }
 
 fn format_partial_copies(statuses: &[&ReplicaStatus]) -> Option<String> {
-    let partial = statuses.iter().filter(|status| is_partial_copy(status));
-    let mut names = Vec::from_iter(partial.map(|status| status.id.slot.to_string()));
+    format_names(statuses.iter().filter(|status| is_partial_copy(status)))
+}
+
+fn format_names<'a>(statuses: impl Iterator<Item = &'a &'a ReplicaStatus>) -> Option<String> {
+    let mut names = Vec::from_iter(statuses.map(|status| status.id.slot.to_string()));
     names.sort_unstable();
     (!names.is_empty()).then(|| names.join(", "))
 }
@@ -94,7 +117,6 @@ fn list_verifications<'a>(
 
 #[cfg(test)]
 mod tests {
-    use leafsign_protocol::Slot;
     use leafsign_protocol::operator::CatchUpStatus;
 
     use super::*;
@@ -116,6 +138,30 @@ mod tests {
             })
         });
         ClusterStatus::combine(rows.collect()).advice.unwrap()
+    }
+
+    #[test]
+    fn is_degraded_while_a_replica_lacks_records_that_another_has() {
+        // An earlier release counts every replica, so a replica's own verdict counts too.
+        for counting_slot in [0, 2] {
+            let rows = (0..3).map(|slot| {
+                let count = if slot == counting_slot { 2 } else { 3 };
+                create_row(slot, |it| it.full_copies.0 = Some((0..count).map(Slot).collect()))
+            });
+            let status = ClusterStatus::combine(rows.collect());
+            assert_eq!(status.full_copy_count, Some(2));
+            let advice = status.advice.unwrap();
+            assert!(advice.starts_with("not a full copy yet: ledger-2."), "{advice}");
+        }
+    }
+
+    #[test]
+    fn counts_no_silent_replica_as_a_full_copy() {
+        let mut rows = Vec::from_iter((0..3).map(|slot| {
+            create_row(slot, |it| it.full_copies.0 = Some((0..3).map(Slot).collect()))
+        }));
+        rows[2].status = None;
+        assert_eq!(ClusterStatus::combine(rows).full_copy_count, Some(2));
     }
 
     #[test]

@@ -60,7 +60,7 @@ pub struct ClusterStatus {
     pub suspect_keys: Vec<String>,
     /// Findings that need attention, whatever the state is.
     pub warnings: Vec<String>,
-    /// The replicas that hold the whole history, as the most advanced one counts them.
+    /// The replicas that answer, and that have every record which any of them has.
     pub full_copy_count: Option<usize>,
     /// The further faults that need no operator. `None` unless the ledger serves, and while its stores change.
     pub fault_tolerance: Option<FaultTolerance>,
@@ -194,7 +194,7 @@ impl ClusterStatus {
             warnings,
             fault_tolerance: (matches!(state, State::Ready | State::Degraded) && !is_moving)
                 .then(|| assess_tolerance(replicas.iter().map(|row| row.slot), &statuses, &stores)),
-            full_copy_count: statuses.first().and_then(|it| Some(it.full_copies.0.as_ref()?.len())),
+            full_copy_count: archive::list_full_copies(&statuses).map(|slots| slots.len()),
             cluster_version: statuses
                 .iter()
                 .map(|status| status.cluster_version)
