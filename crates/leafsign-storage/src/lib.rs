@@ -21,12 +21,12 @@ pub use archive::SyntheticHistory;
 pub use archive::encode_placeholder;
 pub use archive::{
     Archive, ArchiveReader, ArchiveRecord, Attribution, BindingRecord, BlockHash, BlockHashes,
-    BlockLayout, CachedIdHash, EVENT_BLOB_KIND, Fetch, FetchLimits, FetchResult, HistoryHash,
-    HistoryRequest, IndexCheck, IndexCheckStep, IndexFileVerifier, IndexListing, InstalledHashes,
-    ListedFile, LostRequests, MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN, MissingRanges, PartialCopy,
-    PlannedLookup, ScrubCursor, SearchFilter, TermHasher, compute_block_hash,
-    get_whole_records_len, has_placeholder, is_placeholder_frame, parse_records_at, skip_records,
-    starts_with_record, verify_received_records,
+    BlockLayout, CachedIdHash, Completion, CompletionSource, EVENT_BLOB_KIND, Fetch, FetchLimits,
+    FetchResult, HistoryHash, HistoryRequest, IndexCheck, IndexCheckStep, IndexFileVerifier,
+    IndexListing, InstalledHashes, ListedFile, LostRequests, MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN,
+    MissingRanges, PartialCopy, PlannedLookup, ScrubCursor, SearchFilter, TermHasher,
+    compute_block_hash, get_whole_records_len, has_placeholder, is_placeholder_frame,
+    parse_records_at, skip_records, starts_with_record, verify_received_records,
 };
 pub use document::{
     decode_document, encode_document, get_final_name, is_document_damaged, read_document,

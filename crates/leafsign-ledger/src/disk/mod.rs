@@ -3,6 +3,7 @@
 //! Everything here blocks. The checkpoint and the archive prefix that it names hold only committed
 //! entries; the log holds the entries after them.
 
+mod completion;
 mod copy;
 mod log_version;
 mod quarantine;
@@ -18,6 +19,7 @@ use leafsign_protocol::operator::Checkpoint;
 use leafsign_protocol::{decode, encode};
 use serde::{Deserialize, Serialize};
 
+pub use self::completion::PartialDirectory;
 pub use self::copy::CopyProgress;
 pub use self::log_version::find_log_version;
 pub use self::quarantine::{

@@ -55,7 +55,7 @@ pub use self::index::{CachedIdHash, IndexFileVerifier, PlannedLookup, TermHasher
 use self::index::{Catalog, RequestIndex};
 pub use self::index_check::{IndexCheck, IndexCheckStep};
 pub use self::lost_ranges::MissingRanges;
-pub use self::partial::{FetchLimits, PartialCopy};
+pub use self::partial::{Completion, CompletionSource, FetchLimits, PartialCopy};
 pub use self::reader::ArchiveReader;
 #[cfg(feature = "simulation")]
 pub use self::record::encode_placeholder;

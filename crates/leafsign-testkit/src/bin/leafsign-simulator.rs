@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::Parser;
 use leafsign_testkit::simulator::{
-    DEFAULT_SEED_TIMEOUT, SeedRunner, SimulationSummary, run_approval_seed, run_layout_seed,
-    run_member_seed, run_partial_seed, run_seed, start_log,
+    DEFAULT_SEED_TIMEOUT, SeedRunner, SimulationSummary, run_approval_seed, run_archive_seed,
+    run_layout_seed, run_member_seed, run_partial_seed, run_seed, start_log,
 };
 use tracing_subscriber::filter::Targets;
 
@@ -39,6 +39,9 @@ struct Args {
     /// Let empty replicas vote before they have the history.
     #[arg(long, conflicts_with_all = ["all_layouts", "member_changes"])]
     partial_copies: bool,
+    /// Inject only read errors, misdirected blocks and absent sources, and check that no record is lost.
+    #[arg(long, conflicts_with_all = ["all_layouts", "member_changes", "approvals", "partial_copies"])]
+    archive_faults: bool,
     /// Log to standard error with this filter, such as `warn,leafsign=debug`.
     #[arg(long)]
     log: Option<Targets>,
@@ -58,6 +61,7 @@ fn main() -> anyhow::Result<ExitCode> {
             (true, _) => run_layout_seed,
             (_, true) => run_member_seed,
             _ if args.partial_copies => run_partial_seed,
+            _ if args.archive_faults => run_archive_seed,
             _ if args.approvals => run_approval_seed,
             _ => run_seed,
         };

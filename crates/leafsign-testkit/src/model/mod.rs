@@ -22,6 +22,7 @@
 //! - [`resumed_attempts`]: A cold start that resumes from a memory snapshot writes nothing stale.
 //! - [`witnesses`]: No frame from before a clock gap lets a replica campaign.
 //! - [`partial_copies`]: A voter without the old history gives no request a second leaf. It is not built yet.
+//! - [`record_copies`]: No replacement, write or acceptance gives up a record that a disk has.
 //! - [`kept_history`]: Which entries of its log a restore keeps.
 //! - [`skip_cost`]: A restore skips a bounded number of leaves.
 
@@ -39,6 +40,7 @@ pub mod member_restores;
 pub mod migration;
 pub mod partial_copies;
 mod protocol;
+pub mod record_copies;
 pub mod records;
 pub mod regions;
 pub mod resumed_attempts;

@@ -12,11 +12,12 @@
 //! | `client`, `operator`, `store_operator`, `generations`, `background_restores` | what the retrying client and the operator do |
 //! | `members` | additions and removals of replicas |
 //! | `latency` | regions, and the latency of requests in simulated time |
-//! | `faults`, `copies`, `prefix`, `schedule` | each fault, and the random choice among them |
+//! | `faults`, `archive_faults`, `copies`, `prefix`, `schedule` | each fault, and the random choice among them |
 //! | `checker`, `durability`, `progress`, `history` | the checks, and the history that they read |
 //! | `runner`, `report` | runs many seeds, and sums their results |
 
 mod approvals;
+mod archive_faults;
 mod background_restores;
 mod call;
 mod checker;
@@ -61,6 +62,7 @@ use std::ops::Range;
 use fastrand::Rng;
 
 pub use self::approvals::run_approval_seed;
+pub use self::archive_faults::run_archive_seed;
 pub use self::call::{ADMIN_TOKEN, Answer, Request};
 pub use self::client_state::CallResult;
 pub use self::fault_kinds::{

@@ -15,6 +15,7 @@ mod member_restores;
 mod members;
 mod migration;
 mod partial_copies;
+mod record_copies;
 mod records;
 mod regions;
 mod resumed_attempts;

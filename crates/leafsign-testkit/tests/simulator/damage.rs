@@ -1,6 +1,7 @@
 //! Damage on every replica costs only the requests whose records no replica has.
 
 mod certificates;
+mod copies;
 mod leaf_hashes;
 mod lost_indexes;
 mod partitions;

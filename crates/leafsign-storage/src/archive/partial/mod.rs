@@ -10,9 +10,12 @@
 //! | `adoption` | starting a partial archive, and replacing its index with a source's |
 //! | `fetching` | what to ask a source for, and its replies |
 //! | `serving` | the source's side |
+//! | `completion` | filling a stopped archive from other directories |
 
 mod adoption;
+mod completion;
 mod fetching;
 mod serving;
 
+pub use self::completion::{Completion, CompletionSource};
 pub use self::fetching::{FetchLimits, PartialCopy};

@@ -262,6 +262,70 @@ fn rollback_of_the_only_full_copy_needs_a_restore() {
     });
 }
 
+/// Erases the disks of two replicas in turn, signs new requests, and erases the only full copy.
+/// Returns those requests, that copy's slot, and a partial one's.
+fn lose_the_only_full_copy(world: &mut World) -> Outcome<(Vec<Request>, Slot, Slot)> {
+    let [full, partial @ ..] = <[Slot; 3]>::try_from(rank_slots(world)).unwrap();
+    for slot in partial {
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Replica(slot)]));
+        world.run_for(100)?;
+        assert!(world.run_until(TIMEOUT_MS, |world| is_partial_voter(world, slot))?);
+    }
+    let requests = Vec::from_iter((0..10).map(|_| world.create_sign_request(MAIN_KEY)));
+    assert_signed(world, &requests)?;
+    world.run_for(2000)?;
+    world.inject_fault(Fault::EraseDisks(vec![NodeId::Replica(full)]));
+    world.run_for(5000).map(|()| (requests, full, partial[0]))
+}
+
+#[test]
+fn completes_a_partial_copy_from_a_recent_snapshot() {
+    assert_passes(&create_partial_settings(), |world| {
+        let old_requests = sign_old_requests(world)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        let (new_requests, full, partial) = lose_the_only_full_copy(world)?;
+        assert_eq!(world.complete_partial_copy(partial, &[(0, full)]).unwrap().missing_len, 0);
+        world.wait_for_recovery()?;
+        finish_copy(world)?;
+        assert!(world.list_slots().into_iter().all(|slot| world.has_all_records(slot)));
+        assert_serves(world, &old_requests)?;
+        assert_signed(world, &new_requests)
+    });
+}
+
+/// Only the records between the snapshot and the partial copies' segments are lost.
+#[test]
+fn completes_a_partial_copy_from_an_old_snapshot_and_keeps_its_own_bindings() {
+    assert_passes(&create_partial_settings(), |world| {
+        let old_requests = sign_old_requests(world)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        (0..3).try_for_each(|_| sign_old_requests(world).map(drop))?;
+        let (new_requests, full, partial) = lose_the_only_full_copy(world)?;
+        let completion = world.complete_partial_copy(partial, &[(0, full)]).unwrap();
+        assert!(completion.supplied_len > 0 && completion.missing_len > 0, "{completion:?}");
+        world.wait_for_recovery()?;
+        finish_copy(world)?;
+        assert_serves(world, &old_requests)?;
+        assert_signed(world, &new_requests)
+    });
+}
+
+#[test]
+fn completes_no_partial_copy_from_a_history_that_a_restore_has_dropped() {
+    assert_passes(&create_partial_settings(), |world| {
+        keep_signing(world, 1000)?;
+        world.run_for(2000)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        drop_frames_in_flight(world)?;
+        restore_backup(world, 0)?;
+        let (_, slot) = replace_disk(world)?;
+        let error = world.complete_partial_copy(slot, &[(0, slot)]).unwrap_err();
+        assert!(error.to_string().contains("another history"), "{error}");
+        world.run_for(2000)?;
+        finish_copy(world)
+    });
+}
+
 /// The history's rate limits only a partial copy, which would need over a minute.
 #[test]
 fn lagging_replica_copies_all_that_it_lacks_before_it_votes() {

@@ -6,6 +6,7 @@ mod apply;
 mod backup;
 mod backup_index;
 mod bootstrap;
+mod complete_copy;
 mod init;
 mod key_rotation;
 mod links;
@@ -49,6 +50,8 @@ enum Command {
     AcceptLostRecords(lost_records::Args),
     /// Fill a stopped replica's empty data directory from a backup
     Restore(restore::Args),
+    /// Give a stopped partial copy its old records from snapshots, if no full copy is left
+    CompleteCopy(complete_copy::Args),
     /// Revoke a lost machine's certificates, and write the files for its successor
     Replace(init::ReplaceArgs),
     /// Wrap every seed with the key that was appended to the key-encryption secret, while the ledger serves
@@ -80,6 +83,9 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
             Command::AcceptLostRecords(args) => lost_records::run(args, options).await,
             Command::AcceptArchive(args) => accept_archive::run(args, options).await,
             Command::Restore(args) => restore::run(args, options).await,
+            Command::CompleteCopy(args) => {
+                tokio::task::block_in_place(|| complete_copy::run(args, options))
+            }
             Command::Replace(args) => init::run_replace(args, options).await,
             Command::RotateKeyEncryptionKey(args) => key_rotation::run(args, options).await,
             Command::Receipt(args) => receipt::run(args, options).await,

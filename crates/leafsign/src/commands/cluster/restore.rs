@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use leafsign_ledger::storage::{OsFileSystem, StorageOptions};
+use leafsign_protocol::signer::Readiness;
 use tokio::task::block_in_place;
 
 use super::status::{ClusterStatus, State};
@@ -30,16 +31,24 @@ pub struct Args {
     /// so it needs access to that until it is a full copy
     #[arg(long)]
     in_background: bool,
-    /// If given, the restore is refused while the ledger serves
+    /// If given, the restore is refused while the ledger serves from a full copy
     #[arg(long, env = "LEAFSIGN_OPERATOR_CONFIG", value_name = "FILE")]
     operator_config: Option<PathBuf>,
 }
 
 pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
+    let mut is_serving = false;
     if let Some(path) = &args.operator_config {
         let status = ClusterStatus::collect(&Operator::connect(path, Duration::ZERO).await?).await;
+        is_serving = matches!(status.state, State::Ready | State::Degraded);
+        // Partial copies serve, but can fetch their old records only from a restored replica.
+        let has_source = status
+            .replicas
+            .iter()
+            .filter_map(|row| row.status.as_ref())
+            .any(|it| it.readiness == Readiness::Ready && it.catch_up.0.is_none());
         ensure!(
-            matches!(status.state, State::Sealed | State::Unavailable),
+            !(is_serving && has_source),
             "the ledger serves, so it needs no restore: a replica with an empty data directory \
              rejoins by itself. To restore into a spare directory, omit --operator-config and \
              unset LEAFSIGN_OPERATOR_CONFIG"
@@ -80,9 +89,18 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         anyhow::Ok((restore_point, is_partial))
     })?;
 
+    let next_step = match is_serving {
+        true => {
+            "Start this replica. It catches up, and supplies the old records to the partial copies."
+                .into()
+        }
+        false => format!(
+            "Start the replicas and a signer, then run:\n  leafsign recover --operator-config {} --restored",
+            args.operator_config.as_deref().map_or(OPERATOR_FILE.into(), quote_path)
+        ),
+    };
     let text = format!(
-        "restored {data_dir_name} to {}{}{}\nStart the replicas and a signer, then run:\n  leafsign \
-         recover --operator-config {} --restored",
+        "restored {data_dir_name} to {}{}{}\n{next_step}",
         format_time(restore_point.wall_time_ms),
         super::backup::describe_recovery_generation(restore_point.mark),
         if is_partial {
@@ -90,7 +108,6 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         } else {
             ""
         },
-        args.operator_config.as_deref().map_or(OPERATOR_FILE.into(), quote_path)
     );
     let document = serde_json::json!({
         "wall_time_ms": restore_point.wall_time_ms,

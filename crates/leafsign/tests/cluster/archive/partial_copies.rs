@@ -110,6 +110,65 @@ fn restore_signs_before_its_records_have_arrived_from_a_bucket() {
     sign_old_and_new(&fixture, &mut signatures, "later");
 }
 
+/// Returns a ledger whose replicas were restored in the background, after the loss of the only one that
+/// reads the backup. The last 20 signatures are only on the other disks.
+fn lose_restored_replica() -> (Fixture, Vec<Signature>) {
+    let (fixture, mut signatures) = start_aged_ledger(0.0004);
+    fixture.run_shell("leafsign cluster backup --output-directory backup");
+    assert!(restore_in_background(&fixture, "backup"));
+    recover_partial_replicas(&fixture);
+    sign_old_and_new(&fixture, &mut signatures, "new");
+    fixture.cluster.get_ledger(0).kill();
+    fixture.cluster.get_ledger(0).wipe_data();
+    wait_for_advice(&fixture, "no full copy of the history is ready", 0);
+    (fixture, signatures)
+}
+
+/// Runs the `sh` block of the manual that starts with `prefix`, for the replica `slot`.
+fn run_manual_block(fixture: &Fixture, prefix: &str, slot: usize) -> String {
+    const MANUAL: &str = include_str!("../../../../../docs/operating/partial-copies.md");
+    let blocks = MANUAL.split("```sh\n").filter_map(|rest| Some(rest.split_once("```")?.0.trim()));
+    let block =
+        blocks.into_iter().find(|block| block.starts_with(prefix)).expect("the manual has it");
+    let data_dir = fixture.cluster.get_ledger(slot).data_dir.display();
+    fixture.run_shell(&format!("DATA_DIR={data_dir} BACKUP=backup SOURCE_DIR=spare\n{block}"))
+}
+
+fn assert_keeps_new_bindings(fixture: &Fixture, mut signatures: Vec<Signature>) {
+    for (retry, expected) in fixture.sign_batch_on(0, "new", 20).iter().zip(&signatures[20..]) {
+        assert!(retry.replayed && retry.bytes == expected.bytes);
+    }
+    sign_old_and_new(fixture, &mut signatures, "later");
+}
+
+#[test]
+fn restored_backup_supplies_the_partial_copies_that_have_lost_their_source() {
+    let (fixture, signatures) = lose_restored_replica();
+    let output = run_manual_block(&fixture, "leafsign cluster restore --backup \"$BACKUP\"", 0);
+    assert!(output.contains("Start this replica"), "{output}");
+    fixture.cluster.get_ledger(0).start();
+    wait_for_advice(&fixture, "not a full copy yet: ledger-1, ledger-2.", 1);
+    assert_keeps_new_bindings(&fixture, signatures);
+}
+
+#[test]
+fn stopped_partial_copy_is_completed_from_another_directory() {
+    let (fixture, signatures) = lose_restored_replica();
+    fixture.run_shell("leafsign cluster restore --backup backup --data-dir spare");
+    fixture.cluster.get_ledger(0).start();
+    wait_for_advice(&fixture, "no full copy of the history is ready, so ledger-0, ledger-1", 0);
+    let node = fixture.cluster.get_ledger(1);
+    let complete = format!("leafsign cluster complete-copy --data-dir {}", node.data_dir.display());
+    fixture.assert_failure(&complete, 1, "another process is using this directory");
+    node.kill();
+    fixture.assert_failure(&complete, 1, "--missing-byte-count");
+    let output = run_manual_block(&fixture, "leafsign cluster complete-copy", 1);
+    assert!(output.contains(" 0 bytes missing"), "{output}");
+    node.start();
+    wait_for_advice(&fixture, "not a full copy yet: ledger-0, ledger-2.", 1);
+    assert_keeps_new_bindings(&fixture, signatures);
+}
+
 #[test]
 fn background_restore_signs_despite_a_damaged_piece_that_fails_a_whole_restore() {
     let (fixture, mut signatures) = start_aged_ledger(0.0004);

@@ -47,8 +47,9 @@ pub fn describe_missing_source(statuses: &[&ReplicaStatus]) -> Option<String> {
     let names = format_partial_copies(statuses).filter(|_| needs_source && !has_source)?;
     Some(format!(
         "no full copy of the history is ready, so {names} cannot fetch the old records, and requests that need \
-         them fail. Start or reconnect any missing replica on its own disk. If every full copy is lost, or was \
-         restored from a snapshot or a backup, see \"If no full copy is left\" in docs/operating/partial-copies.md."
+         them fail. Start or reconnect any missing replica on its own disk. If every full copy is lost, keep the \
+         partial copies' disks, and put the latest backup on another replica with `leafsign cluster restore`; see \
+         \"If no full copy is left\" in docs/operating/partial-copies.md."
     ))
 }
 
