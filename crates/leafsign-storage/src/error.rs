@@ -43,7 +43,9 @@ impl StorageError {
         Self::Io { operation, file: file.to_string(), cause }
     }
 
-    /// Converts a read error that indicates a short file or a bad sector into `Corrupt`.
+    /// Converts a read error that indicates a short file or a bad sector into `Corrupt`, and so another
+    /// format version: a misdirected block can be a valid document of another kind. A directory's metadata
+    /// and checkpoint show a later release, so their first reads must not use this.
     pub fn classify_read_error(self) -> Self {
         let is_unreadable = self.is_unreadable();
         match self {
@@ -52,6 +54,10 @@ impl StorageError {
             {
                 Self::Corrupt { file, detail: format!("a read failed: {cause}") }
             }
+            Self::UnsupportedVersion { file, found, supported } => Self::Corrupt {
+                file,
+                detail: format!("its version is {found}, expected {supported}"),
+            },
             error => error,
         }
     }

@@ -3,6 +3,9 @@
 //! A file has each subtree's hashes and a checksum, at a position that the subtree's index gives. The
 //! checksum also covers the tree and the archive offset of the slice, so a hole, a misplaced block and
 //! a slice of another history all read as missing.
+//!
+//! No write can change a part of an unreadable block, and its other slices may be readable again later.
+//! So such a file is *retained* under another name, a new one takes the writes, and reads try both.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -11,10 +14,12 @@ use std::sync::Arc;
 use leafsign_protocol::{KeyId, TreeId};
 use parking_lot::Mutex;
 
+use crate::file_system::blocks::splits_unreadable_block;
 use crate::sync_job::FailureLatch;
-use crate::{FileSystem, Result, StorageError};
+use crate::{File, FileSystem, Result, StorageError};
 
 const FILE_PREFIX: &str = "leaves-";
+const RETAINED_INFIX: &str = "-retained-";
 const CHECKSUM_LEN: usize = 4;
 
 pub struct LeafFiles {
@@ -68,11 +73,26 @@ impl LeafFiles {
             bytes.extend(slice.compute_checksum(index, hashes));
         }
         let (name, mut state) = (format_file_name(slice.tree_id), self.state.lock());
+        let position = slice.locate_subtree(slice.subtrees.start);
         let file = match self.file_system.open_file(&name)? {
+            Some(file)
+                if splits_unreadable_block(&*file, position..position + bytes.len() as u64)? =>
+            {
+                let number = self.open_retained_files(slice.tree_id)?.len() + 1;
+                tracing::warn!(
+                    name,
+                    "replacing a file of leaf hashes that has an unreadable block"
+                );
+                file.sync()?;
+                self.file_system
+                    .rename_file(&name, &format_retained_name(slice.tree_id, number))?;
+                self.file_system.sync_directory()?;
+                self.file_system.create_file(&name)?
+            }
             Some(file) => file,
             None => self.file_system.create_file(&name)?,
         };
-        file.write_at(slice.locate_subtree(slice.subtrees.start), &bytes)?;
+        file.write_at(position, &bytes)?;
         state.unsynced.insert(slice.tree_id);
         state.intact_slices.entry(slice.tree_id).or_default();
         state.set_intact(slice, true);
@@ -86,19 +106,13 @@ impl LeafFiles {
         subtrees: Range<u32>,
     ) -> Result<Option<Vec<u8>>> {
         let file = self.file_system.open_file(&format_file_name(slice.tree_id))?;
-        let (position, record_len) = (slice.locate_subtree(subtrees.start), slice.get_record_len());
-        let result = file.map(|file| file.read_range(position, subtrees.len() * record_len));
-        let bytes = match result.transpose().map_err(StorageError::classify_read_error) {
-            Err(error) if error.is_corruption() => None,
-            result => result?,
-        };
-        let leaf_hashes = bytes.and_then(|bytes| {
-            let records = subtrees.clone().zip(bytes.chunks(record_len)).map(|(index, record)| {
-                let (hashes, checksum) = record.split_at(slice.subtree_len);
-                (checksum == slice.compute_checksum(index, hashes)).then_some(hashes)
-            });
-            Some(records.collect::<Option<Vec<_>>>()?.concat())
-        });
+        let mut leaf_hashes =
+            file.map_or(Ok(None), |file| slice.read_subtrees(&*file, &subtrees))?;
+        if leaf_hashes.is_none() {
+            let files = self.open_retained_files(slice.tree_id)?;
+            let mut results = files.iter().map(|file| slice.read_subtrees(&**file, &subtrees));
+            leaf_hashes = results.find_map(Result::transpose).transpose()?;
+        }
         if leaf_hashes.is_none() || subtrees == slice.subtrees {
             self.state.lock().set_intact(slice, leaf_hashes.is_some());
         }
@@ -118,6 +132,9 @@ impl LeafFiles {
         let _file = self.file_system.open_file(&name)?;
         let mut state = self.state.lock();
         state.intact_slices.remove(&tree_id);
+        for number in (1..=self.open_retained_files(tree_id)?.len()).rev() {
+            self.file_system.remove_file(&format_retained_name(tree_id, number))?;
+        }
         self.file_system.remove_file(&name)
     }
 
@@ -132,6 +149,11 @@ impl LeafFiles {
             if unsynced.is_empty() { Ok(()) } else { self.file_system.sync_directory() }
         })
     }
+
+    fn open_retained_files(&self, tree_id: TreeId) -> Result<Vec<Arc<dyn File>>> {
+        let names = (1..).map(|number| format_retained_name(tree_id, number));
+        names.map_while(|name| self.file_system.open_file(&name).transpose()).collect()
+    }
 }
 
 impl State {
@@ -144,6 +166,20 @@ impl State {
 }
 
 impl SliceAddress {
+    fn read_subtrees(&self, file: &dyn File, subtrees: &Range<u32>) -> Result<Option<Vec<u8>>> {
+        let (position, record_len) = (self.locate_subtree(subtrees.start), self.get_record_len());
+        let result = file.read_range(position, subtrees.len() * record_len);
+        let bytes = match result.map_err(StorageError::classify_read_error) {
+            Err(error) if error.is_corruption() => return Ok(None),
+            result => result?,
+        };
+        let records = subtrees.clone().zip(bytes.chunks(record_len)).map(|(index, record)| {
+            let (hashes, checksum) = record.split_at(self.subtree_len);
+            (checksum == self.compute_checksum(index, hashes)).then_some(hashes)
+        });
+        Ok(records.collect::<Option<Vec<_>>>().map(|records| records.concat()))
+    }
+
     fn get_record_len(&self) -> usize {
         self.subtree_len + CHECKSUM_LEN
     }
@@ -166,7 +202,13 @@ fn format_file_name(TreeId { key_id, tree_index }: TreeId) -> String {
     format!("{FILE_PREFIX}{:016x}-{tree_index:08}", key_id.0)
 }
 
+fn format_retained_name(tree_id: TreeId, number: usize) -> String {
+    format!("{}{RETAINED_INFIX}{number}", format_file_name(tree_id))
+}
+
 fn parse_file_name(name: &str) -> Option<TreeId> {
+    let retained = name.split_once(RETAINED_INFIX).filter(|(_, it)| it.parse::<usize>().is_ok());
+    let name = retained.map_or(name, |(name, _)| name);
     let (key_id, tree_index) = name.strip_prefix(FILE_PREFIX)?.split_once('-')?;
     let key_id = KeyId(u64::from_str_radix(key_id, 16).ok()?);
     Some(TreeId { key_id, tree_index: tree_index.parse().ok()? })
@@ -184,6 +226,24 @@ mod tests {
         let (slice_offset, subtrees) =
             (1000 * u64::from(slice_index), 4 * slice_index..4 * (slice_index + 1));
         SliceAddress { tree_id: TREE_ID, slice_offset, subtrees, subtree_len: 2 }
+    }
+
+    #[test]
+    fn writes_a_slice_beside_an_unreadable_block_and_keeps_its_other_slices() {
+        let disk = MemoryFileSystem::new();
+        let files = LeafFiles::open(Arc::new(disk.clone())).unwrap();
+        files.write_slice(&create_address(0), b"aabbccdd").unwrap();
+        for _ in 0..2 {
+            disk.set_block_unreadable(&format_file_name(TREE_ID), 0);
+            files.write_slice(&create_address(1), b"eeffgghh").unwrap();
+            assert_eq!(files.read_subtrees(&create_address(1), 4..6).unwrap().unwrap(), b"eeff");
+        }
+        assert_eq!(files.read_subtrees(&create_address(0), 0..2).unwrap(), None);
+        disk.clear_unreadable_blocks();
+        assert_eq!(files.read_subtrees(&create_address(0), 0..2).unwrap().unwrap(), b"aabb");
+        assert!(disk.list_files().unwrap().iter().all(|name| LeafFiles::is_own_file(name)));
+        files.remove_tree(TREE_ID).unwrap();
+        assert!(disk.list_files().unwrap().is_empty());
     }
 
     #[test]

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::quarantine::return_copied_segments;
 use crate::ReplicaError;
-use crate::storage::{Archive, FileSystem, StorageOptions, read_document, write_document};
+use crate::storage::{
+    Archive, FileSystem, StorageError, StorageOptions, read_document, write_document,
+};
 
 pub(super) const FILE_NAME: &str = "catch-up";
 const FORMAT_VERSION: u32 = 1;
@@ -25,8 +27,10 @@ pub struct CopyProgress {
 impl CopyProgress {
     /// A damaged file only costs the copy, so it counts as absent.
     pub fn read_file(file_system: &dyn FileSystem) -> Result<Option<Self>, ReplicaError> {
-        match read_document(file_system, FILE_NAME, FORMAT_VERSION) {
-            Err(error) if error.is_corruption() || error.is_unreadable() => Ok(None),
+        match read_document(file_system, FILE_NAME, FORMAT_VERSION)
+            .map_err(StorageError::classify_read_error)
+        {
+            Err(error) if error.is_corruption() => Ok(None),
             result => Ok(result?.and_then(|bytes| decode(&bytes).ok())),
         }
     }

@@ -189,6 +189,8 @@ pub struct StatusReport {
     pub regions: Appended<consensus::Regions>,
     /// `None` from release 0.5.0.
     pub archive: Appended<Option<super::maintenance::ArchiveReport>>,
+    /// Whether its disk has no room for data that can wait. False from release 0.5.0.
+    pub lacks_spare_space: Appended<bool>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -105,6 +105,7 @@ impl Replica {
             report.health.0 = Some(health);
             report.regions.0 = Regions::from_names(&self.config.regions);
             report.replicas.0.clone_from(&replicas);
+            report.lacks_spare_space.0 = !self.disk_monitor.has_spare_space();
             report.archive.0 = Some(self.create_archive_report());
             report.details.0.last_mark = self.find_last_viable_entry();
             report.details.0.added_key = self.find_added_key();

@@ -122,7 +122,9 @@ impl Replica {
             statuses.filter(|status| status.is_committing).map(|status| status.last_refused_index);
         ClusterView {
             is_ledger_full: self.is_ledger_full(),
-            has_spare_disk_space: self.disk_monitor.has_spare_space() && !self.is_ledger_full(),
+            has_spare_disk_space: self.disk_monitor.has_spare_space()
+                && self.peers.list_answering(self.now.monotonic).all(|peer| peer.has_spare_space())
+                && !self.is_ledger_full(),
             last_refused_index: refusals.fold(self.summary.header.last_refused_index, Option::max),
             common_version: self.find_common_version(),
             settled_slots: self.list_voters_with_placed_head(),

@@ -250,6 +250,7 @@ impl Peers {
                     details: Appended(details),
                     regions: Appended::default(),
                     archive: Appended::default(),
+                    lacks_spare_space: Appended::default(),
                     replicas: Appended::default(),
                 },
             )
@@ -358,6 +359,10 @@ impl Peer {
 
     pub fn find_archive_report(&self) -> Option<&super::maintenance::ArchiveReport> {
         self.report.archive.0.as_ref()
+    }
+
+    pub fn has_spare_space(&self) -> bool {
+        !self.report.lacks_spare_space.0
     }
 
     pub fn is_partial(&self) -> bool {

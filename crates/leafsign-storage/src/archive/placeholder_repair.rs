@@ -7,7 +7,9 @@ use std::ops::Range;
 
 use super::ArchiveReader;
 use super::index::Placeholder;
-use super::record::{ArchiveRecord, LostRequests, encode_placeholder, parse_records_at};
+use super::record::{
+    ArchiveRecord, LostRequests, encode_placeholder, parse_records_at, starts_with_record,
+};
 use crate::Result;
 use crate::error::ensure_argument;
 
@@ -15,8 +17,12 @@ impl ArchiveReader {
     /// Call it if the peer's valid `records` at `offset` start with a placeholder. It splits the local
     /// placeholder where the peer's records resume, or adopts the requests that the peer knows.
     pub(super) fn split_at_peer_placeholder(&self, offset: u64, records: &[u8]) -> Result<()> {
-        let Ok(Some(local)) = Placeholder::read(&self.catalog.segments, offset) else {
-            return Ok(());
+        let local = match Placeholder::read(&self.catalog.segments, offset) {
+            Ok(Some(local)) => local,
+            Err(error) if error.is_corruption() && self.catalog.segments.remote.is_partial() => {
+                return self.adopt_peer_placeholders(offset, records);
+            }
+            _ => return Ok(()),
         };
         let mut received = (parse_records_at(records, offset).flatten()).map(|(range, record)| {
             (offset + range.start as u64..offset + range.end as u64, record)
@@ -46,6 +52,26 @@ impl ArchiveReader {
         let is_overlay = self.catalog.segments.has_overlay(local.range.clone());
         self.write_placeholder(offset, prefix, is_overlay)?;
         self.finish_replacement(end, &local, is_overlay)
+    }
+
+    /// Overlays the damaged records at `offset` with the first of the peer's `records`, as far as those are
+    /// placeholders with known requests that hide no valid record. To create them itself, a partial archive
+    /// would have to fetch a run's whole table of requests.
+    fn adopt_peer_placeholders(&self, offset: u64, records: &[u8]) -> Result<()> {
+        for (indexes, record) in parse_records_at(records, offset).flatten() {
+            let range = offset + indexes.start as u64..offset + indexes.end as u64;
+            let local = self.read_zero_filled(range.clone())?;
+            let is_record =
+                |start| starts_with_record(&local[(start - range.start) as usize..], start);
+            let is_known =
+                matches!(record, ArchiveRecord::Placeholder(it) if it != LostRequests::Unknown);
+            if !is_known || range.clone().any(is_record) {
+                break;
+            }
+            self.catalog.segments.insert_overlay(range.start, records[indexes].into());
+            self.catalog.record_repair();
+        }
+        Ok(())
     }
 
     /// Replaces the start of `local`, whose requests are unknown, with the first of the peer's valid

@@ -30,7 +30,8 @@ pub struct Manifest {
 
 impl Manifest {
     pub fn read(file_system: &dyn FileSystem) -> Result<Option<Self>> {
-        let Some(payload) = read_document(file_system, MANIFEST_NAME, FORMAT_VERSION)? else {
+        let result = read_document(file_system, MANIFEST_NAME, FORMAT_VERSION);
+        let Some(payload) = result.map_err(StorageError::classify_read_error)? else {
             return Ok(None);
         };
         let (salt, first_index) = decode_pair(&payload)

@@ -151,7 +151,9 @@ impl RaftLog {
         SyncJob::new(move || {
             sync_job.run()?;
             durability.advance_manifest(manifest)?;
-            let unused = std::mem::replace(&mut *spare_segments.lock(), purged);
+            let (mut unused, spares): (Vec<_>, _) =
+                purged.into_iter().partition(|segment| segment.has_unreadable_block);
+            unused.extend(std::mem::replace(&mut *spare_segments.lock(), spares));
             unused.into_iter().try_for_each(|segment| file_system.remove_file(&segment.get_name()))
         })
     }

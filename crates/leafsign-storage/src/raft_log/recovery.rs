@@ -5,13 +5,15 @@ use std::sync::Arc;
 use siphasher::sip::SipHasher13;
 
 use super::durability::{MANIFEST_NAME, Manifest, read_watermark};
-use super::segment::{Segment, extract_records, format_name, parse_name};
+use super::segment::{Segment, extract_records, format_name, locate_needed_bytes, parse_name};
+use crate::file_system::blocks::read_readable_blocks;
 use crate::{File, FileSystem, Result, StorageError, StorageOptions};
 
 /// Returns the longest run of intact records, after removing all others. The caller syncs the
 /// returned segments. If the result is `Corrupt`, no file was changed.
 ///
-/// If a record before `needed_index` is damaged, the log starts at `needed_index` afterwards.
+/// If a record before `needed_index` is damaged or unreadable, the log starts at `needed_index` afterwards.
+/// A read error can be temporary, so it fails the call wherever it may hide a later record.
 pub fn recover_log(
     file_system: &dyn FileSystem,
     options: &StorageOptions,
@@ -30,14 +32,29 @@ pub fn recover_log(
     let mut next_index = manifest.first_index;
     let mut segments = Vec::new();
     let (mut files, mut obsolete_names) = (Vec::new(), Vec::new());
-    for (name, (salt, first_index)) in segment_files {
+    let mut has_unreadable_block = false;
+    for (position, &(name, (salt, first_index))) in segment_files.iter().enumerate() {
         if salt != manifest.salt || first_index < manifest.first_index {
             obsolete_names.push(name);
             continue;
         }
         let Some(file) = file_system.open_file(name)? else { continue };
+        let (bytes, is_readable) = read_segment(&*file)?;
+        if !is_readable {
+            let next = segment_files.get(position + 1).filter(|(_, next)| next.0 == salt);
+            let end_index = next.map(|(_, next)| next.1);
+            let needed = locate_needed_bytes(&bytes, (salt, first_index), needed_index, end_index);
+            let needed = needed.unwrap_or(0..bytes.len());
+            if !needed.is_empty()
+                && file.read_range(needed.start as u64, needed.len())? != bytes[needed]
+            {
+                return Err(StorageError::from_corruption(name, "a block was unreadable"));
+            }
+            has_unreadable_block = true;
+        }
         files.push(file.clone());
-        let (segment, claimed_synced_index) = Segment::scan(file, salt, first_index)?;
+        let (mut segment, claimed_synced_index) = Segment::scan(file, &bytes, salt, first_index);
+        segment.has_unreadable_block = !is_readable;
         synced_index = synced_index.max(claimed_synced_index);
         if first_index == next_index && segment.get_next_index() > next_index {
             next_index = segment.get_next_index();
@@ -46,7 +63,7 @@ pub fn recover_log(
             obsolete_names.push(name);
         }
     }
-    if next_index < synced_index.min(needed_index) {
+    if next_index < needed_index && (next_index < synced_index || has_unreadable_block) {
         let payloads = read_records(&files, manifest.salt, needed_index)?;
         check_end(manifest.salt, needed_index + payloads.len() as u64, synced_index)?;
         tracing::warn!(
@@ -73,6 +90,12 @@ pub fn recover_log(
     Ok((manifest, segments))
 }
 
+/// Returns the bytes of `file` with zeros for its unreadable blocks, and whether it has none.
+fn read_segment(file: &dyn File) -> Result<(Vec<u8>, bool)> {
+    let mut bytes = vec![0; file.get_len()? as usize];
+    read_readable_blocks(file, 0, &mut bytes).map(|is_readable| (bytes, is_readable))
+}
+
 /// Fails unless the intact records, which end before `next_index`, include all synced ones.
 fn check_end(salt: u64, next_index: u64, synced_index: u64) -> Result<()> {
     if next_index >= synced_index {
@@ -90,7 +113,7 @@ fn check_end(salt: u64, next_index: u64, synced_index: u64) -> Result<()> {
 fn read_records(files: &[Arc<dyn File>], salt: u64, first_index: u64) -> Result<Vec<Vec<u8>>> {
     let mut payloads = Vec::new();
     for file in files {
-        let (bytes, next_index) = (file.read_all()?, first_index + payloads.len() as u64);
+        let (bytes, next_index) = (read_segment(&**file)?.0, first_index + payloads.len() as u64);
         payloads.extend(extract_records(&bytes, salt, next_index).into_iter().map(Vec::from));
     }
     Ok(payloads)

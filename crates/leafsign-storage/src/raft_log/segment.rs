@@ -1,5 +1,6 @@
 //! One segment file of the Raft log, and its record format.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -15,12 +16,18 @@ pub struct Segment {
     first_index: u64,
     /// The offset of each record, followed by the end of the last one.
     offsets: Vec<u64>,
+    /// Such a file is not recycled, since a write to a part of that block would fail.
+    pub has_unreadable_block: bool,
 }
 
 impl Segment {
+    fn new(file: Arc<dyn File>, salt: u64, first_index: u64) -> Self {
+        Self { file, salt, first_index, offsets: vec![0], has_unreadable_block: false }
+    }
+
     pub fn create(file_system: &dyn FileSystem, salt: u64, first_index: u64) -> Result<Self> {
         let file = file_system.create_file(&format_name(salt, first_index))?;
-        Ok(Self { file, salt, first_index, offsets: vec![0] })
+        Ok(Self::new(file, salt, first_index))
     }
 
     /// Returns an empty segment in this one's file. The old records stay until they are overwritten,
@@ -42,14 +49,13 @@ impl Segment {
         let file = file_system.open_file(&name)?;
         let file =
             file.ok_or_else(|| StorageError::from_corruption(&name, "the file is missing"))?;
-        Ok(Self { file, salt, first_index, offsets: vec![0] })
+        Ok(Self::new(file, salt, first_index))
     }
 
-    /// Takes the valid records at the start of `file`. Also returns the highest `synced_index` of
+    /// Takes the valid records at the start of `bytes`, which were read from `file`. Also returns the highest `synced_index` of
     /// any record header in the file, including those after a damaged record.
-    pub fn scan(file: Arc<dyn File>, salt: u64, first_index: u64) -> Result<(Self, u64)> {
-        let bytes = file.read_all()?;
-        let mut segment = Self { file, salt, first_index, offsets: vec![0] };
+    pub fn scan(file: Arc<dyn File>, bytes: &[u8], salt: u64, first_index: u64) -> (Self, u64) {
+        let mut segment = Self::new(file, salt, first_index);
         let (mut offset, mut synced_index) = (0, 0);
         while let Some(header) = decode_record(&bytes[offset..], salt, segment.get_next_index()) {
             offset += HEADER_LEN + header.payload_len as usize;
@@ -64,7 +70,7 @@ impl Segment {
             let old_header = header.filter(|header| header.index < first_index);
             offset += old_header.map_or(1, |header| HEADER_LEN + header.payload_len as usize);
         }
-        Ok((segment, synced_index))
+        (segment, synced_index)
     }
 
     pub fn get_file(&self) -> &Arc<dyn File> {
@@ -153,6 +159,39 @@ pub fn extract_records(bytes: &[u8], salt: u64, first_index: u64) -> Vec<&[u8]> 
         rest = tail;
     }
     payloads
+}
+
+/// Returns the part of a segment's `bytes` that holds its records from `needed_index` on, and that shows
+/// where they end. Returns `None` if no intact record shows where they start.
+///
+/// `end_index` is the first index of the next segment, if there is one.
+pub fn locate_needed_bytes(
+    bytes: &[u8],
+    (salt, first_index): (u64, u64),
+    needed_index: u64,
+    end_index: Option<u64>,
+) -> Option<Range<usize>> {
+    let measure_record = |offset: usize, index| {
+        Some(HEADER_LEN + decode_record(&bytes[offset..], salt, index)?.payload_len as usize)
+    };
+    let start = match needed_index {
+        _ if needed_index <= first_index => 0,
+        _ if end_index.is_some_and(|end_index| end_index <= needed_index) => return Some(0..0),
+        _ => (0..bytes.len()).find_map(|offset| {
+            let previous_end = measure_record(offset, needed_index - 1).map(|len| offset + len);
+            previous_end.or(measure_record(offset, needed_index).map(|_| offset))
+        })?,
+    };
+    let (mut end, mut index) = (start, first_index.max(needed_index));
+    while let Some(len) = measure_record(end, index) {
+        (end, index) = (end + len, index + 1);
+    }
+    if end_index != Some(index) {
+        let header = bytes.get(end..end + HEADER_LEN).and_then(|it| Header::decode(it, salt));
+        end += HEADER_LEN
+            + header.filter(|it| it.index == index).map_or(0, |it| it.payload_len as usize);
+    }
+    Some(start..end.min(bytes.len()))
 }
 
 /// Returns the header if `bytes` starts with the intact record `index`.

@@ -137,6 +137,64 @@ fn detects_damage_from_later_headers_without_watermark() {
     }
 }
 
+/// Returns a disk whose log has 40 records of 1,024 bytes, 16 per segment, and no watermark.
+fn create_long_disk() -> (MemoryFileSystem, StorageOptions) {
+    let options = StorageOptions { log_segment_len: 16 << 10, ..create_options() };
+    let disk = MemoryFileSystem::new();
+    let mut log = RaftLog::open(share_disk(&disk), &options).unwrap();
+    (0..40).for_each(|index| log.append(index, &[1 + index as u8; 996]).unwrap());
+    log.create_sync_job().run().unwrap();
+    disk.remove_file("log-watermark").unwrap();
+    (disk, options)
+}
+
+#[test]
+fn skips_an_unreadable_block_only_if_it_has_no_needed_record() {
+    for (first_index, needed_index) in
+        (0..40).step_by(4).flat_map(|it| (0..=40).map(move |index| (it, index)))
+    {
+        let (disk, options) = create_long_disk();
+        let files = list_segments(&disk);
+        disk.set_block_unreadable(&files[first_index as usize / 16], first_index % 16 * 1024);
+        let result = RaftLog::open_from(share_disk(&disk), &options, needed_index);
+        // No record follows the last block, so none shows where the needed ones would start.
+        if needed_index >= first_index + 4 && first_index < 36 {
+            let expected = (needed_index..40).map(|index| vec![1 + index as u8; 996]);
+            assert!(read_records(&result.unwrap()) == Vec::from_iter(expected));
+        } else {
+            assert!(
+                result.is_err_and(|error| error.is_unreadable()),
+                "{first_index}, {needed_index}"
+            );
+            disk.clear_unreadable_blocks();
+            assert_eq!(
+                read_records(&RaftLog::open(share_disk(&disk), &options).unwrap()).len(),
+                40
+            );
+        }
+    }
+}
+
+#[test]
+fn ignores_an_unreadable_block_behind_the_records_and_recycles_no_such_file() {
+    let (disk, options) = create_long_disk();
+    for name in list_segments(&disk) {
+        disk.open_file(&name).unwrap().unwrap().write_at(20 << 10, &[7; 100]).unwrap();
+        disk.set_block_unreadable(&name, 20 << 10);
+    }
+    let mut log = RaftLog::open(share_disk(&disk), &options).unwrap();
+    assert_eq!(read_records(&log).len(), 40);
+    log.purge_before(40).run().unwrap();
+    (40..50).for_each(|index| log.append(index, &[1; 10_500]).unwrap());
+}
+
+#[test]
+fn takes_a_document_of_another_kind_as_manifest_for_damage() {
+    let disk = create_synced_disk();
+    replace_file(&disk, "log-manifest", &crate::encode_document(2, &[7; 16]));
+    assert!(is_corrupt(open_log(&disk)));
+}
+
 #[test]
 fn detects_damage_after_opening() {
     let disk = create_synced_disk();

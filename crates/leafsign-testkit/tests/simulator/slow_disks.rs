@@ -2,8 +2,10 @@
 
 use leafsign_ledger::Policy;
 use leafsign_protocol::Slot;
+use leafsign_protocol::admin::AdminRequest;
 use leafsign_testkit::simulator::{
-    Answer, Build, Fault, MAIN_KEY, NodeId, Settings, StoreDegradation, World, run_scenario,
+    Answer, Build, Fault, MAIN_KEY, NodeId, Request, Settings, Stop, StoreDegradation, World,
+    create_key_request, run_scenario,
 };
 
 use crate::script::*;
@@ -98,6 +100,34 @@ fn refused_requests_fill_no_disk_between_two_timed_checkpoints() {
         }
         run_load(world, 2000, 10_000)?;
         assert_eq!(world.list_exit_errors(), []);
+        Ok(())
+    });
+}
+
+#[test]
+fn builds_no_tree_in_advance_while_a_follower_lacks_spare_space() {
+    assert_passes(&Settings { min_free_bytes: 512 << 20, ..create_settings() }, |world| {
+        let slot = rank_slots(world)[2];
+        world.inject_fault(Fault::FillDisk { slot, free_len: 1 << 30 });
+        world.run_for(3000)?;
+        let mut request = create_key_request("prebuilt", "h10w2/h5w2", 40);
+        if let AdminRequest::CreateKey(spec) = &mut request {
+            spec.prebuilt_leaves = Some(2048);
+        }
+        let answer = world.call_signer(0, Request::Admin(request), 10_000)?;
+        assert!(matches!(answer, Some(Answer::Admin(..))), "{answer:?}");
+        world.run_for(20_000)?;
+        let built_count = get_key_status(world, "prebuilt")?.built_leaves;
+        assert!(built_count < 1024, "{built_count} leaves were built");
+        // The follower restarts with its free space.
+        world.end_faults();
+        world.inject_fault(Fault::Stop {
+            nodes: vec![NodeId::Replica(slot)],
+            how: Stop::PowerLoss,
+            downtime_ms: 100,
+        });
+        world.run_for(20_000)?;
+        assert!(get_key_status(world, "prebuilt")?.built_leaves >= 2048);
         Ok(())
     });
 }

@@ -86,7 +86,8 @@ impl RemoteFiles {
     pub fn load_manifest(&self, len: u64, is_index_file: fn(&str) -> bool) -> Result<()> {
         let bytes = match len {
             0 => None,
-            _ => read_document(&*self.disk, MANIFEST_NAME, FORMAT_VERSION)?,
+            _ => read_document(&*self.disk, MANIFEST_NAME, FORMAT_VERSION)
+                .map_err(StorageError::classify_read_error)?,
         };
         let Some(bytes) = bytes else { return self.remove_remote_files() };
         let report_damage = |detail| StorageError::from_corruption(MANIFEST_NAME, detail);

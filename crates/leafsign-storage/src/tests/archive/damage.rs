@@ -224,6 +224,32 @@ fn rebuilds_only_the_run_whose_footer_is_damaged_or_whose_file_is_missing() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the later runs are discarded")]
+fn known_issue_keeps_the_runs_after_a_damaged_run_with_a_damaged_record() {
+    let (disk, len) = create_filled_disk(1500);
+    let names = list_files(&disk, RUN_PREFIX);
+    assert!(names.len() >= 4, "{names:?}");
+    disk.flip_bit(&names[0], 8 * (read_file(&disk, &names[0]).len() as u64 - 1));
+    disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + 20));
+    let _archive = open_archive(&disk, len).unwrap();
+    assert!(
+        list_files(&disk, RUN_PREFIX).ends_with(&names[1..]),
+        "known issue: the later runs are discarded"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the rebuild fills the disk")]
+fn known_issue_rebuilds_a_run_that_is_longer_than_the_free_space() {
+    let (disk, len) = create_filled_disk(1500);
+    let name = &list_files(&disk, RUN_PREFIX)[0];
+    let run_len = read_file(&disk, name).len() as u64;
+    disk.flip_bit(name, 8 * (run_len - 1));
+    disk.set_capacity(Some(disk.get_used_len() + run_len * 3 / 4));
+    assert!(open_archive(&disk, len).is_ok(), "known issue: the rebuild fills the disk");
+}
+
+#[test]
 fn idle_checkpoint_writes_a_file_only_if_it_is_damaged() {
     let (disk, len) = create_filled_disk(3);
     let mut archive = open_archive(&disk, len).unwrap();

@@ -120,6 +120,23 @@ fn answers_lookups_from_a_small_part_of_the_history() {
     assert!(missing_len > source.archive.len() * 3 / 4, "only {missing_len} bytes are missing");
 }
 
+/// The source had not read the record when it sent its bytes.
+#[test]
+fn takes_the_placeholder_of_a_lost_record_without_fetching_its_run() {
+    let source = Replica::create_full(1);
+    let mut replica = Replica::create_partial(&source);
+    source.disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + 20));
+    while matches!(find_number(&replica.archive, 0), Err(StorageError::NotFetched { .. })) {
+        replica.fetch_from(&source, DEMANDS_ONLY).unwrap();
+    }
+    super::placeholders::insert_placeholders(&source.archive);
+    let records = source.archive.create_reader().read_copy(0..source.archive.len()).unwrap();
+    let reader = replica.archive.create_reader();
+    reader.repair(0, &records).unwrap();
+    assert!(reader.is_placeholder(0));
+    assert!(is_corrupt(find_number(&replica.archive, 0)));
+}
+
 #[test]
 fn finds_no_request_absent_while_its_source_fails() {
     let source = Replica::create_full(1);
