@@ -8,8 +8,8 @@ use leafsign_protocol::operator::RangeState;
 use rangemap::RangeSet;
 
 use super::ArchiveReader;
-use super::frame::{ANCHORED_OVERHEAD_LEN, is_anchored_frame};
-use super::record::{ArchiveRecord, MAX_BLOB_LEN, is_placeholder_frame, starts_with_record};
+use super::frame::ANCHORED_OVERHEAD_LEN;
+use super::record::{ArchiveRecord, MAX_BLOB_LEN, has_anchored_record};
 use super::segment_names::format_file_name;
 use crate::{Result, StorageError};
 
@@ -90,13 +90,7 @@ impl ArchiveReader {
                 range.start.max(number * segment_len)..range.end.min((number + 1) * segment_len);
             let end = range.end.min(starts.end + (ANCHORED_OVERHEAD_LEN + 1 + MAX_BLOB_LEN) as u64);
             let (bytes, is_readable) = segments.read_renamed(prefix, starts.start..end)?;
-            let is_record = |offset: u64| {
-                let rest = &bytes[(offset - starts.start) as usize..];
-                is_anchored_frame(rest)
-                    && !is_placeholder_frame(rest)
-                    && starts_with_record(rest, offset)
-            };
-            if !is_readable || starts.clone().any(is_record) {
+            if !is_readable || has_anchored_record(&bytes, starts) {
                 return Ok(true);
             }
         }

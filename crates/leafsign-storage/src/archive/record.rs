@@ -175,6 +175,15 @@ pub fn starts_with_record(bytes: &[u8], offset: u64) -> bool {
     parse_records_at(&bytes[..bytes.len().min(max_len)], offset).next().is_some_and(|it| it.is_ok())
 }
 
+/// Returns whether an appended record that is valid only at its offset starts in `starts`. `bytes` were
+/// read at `starts.start`.
+pub fn has_anchored_record(bytes: &[u8], starts: std::ops::Range<u64>) -> bool {
+    starts.zip(0..).any(|(offset, index)| {
+        let rest = &bytes[index..];
+        is_anchored_frame(rest) && !is_placeholder_frame(rest) && starts_with_record(rest, offset)
+    })
+}
+
 pub fn describe_damage(offset: u64, detail: impl ToString) -> StorageError {
     StorageError::DamagedRecord { offset, detail: detail.to_string() }
 }

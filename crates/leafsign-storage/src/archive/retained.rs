@@ -1,6 +1,7 @@
-//! *Retained* segments: files with unreadable blocks that another file has replaced.
+//! *Retained* segments: files that another file has replaced, because of an unreadable block or a
+//! foreign header.
 //!
-//! A read error can be temporary, so such a file may hold the only copy of a record. It is never
+//! A read error can be temporary, and the header alone can be wrong. So such a file may hold the only copy of a record. It is never
 //! written again, and is removed only once the archive has every record of that segment.
 
 use std::collections::BTreeSet;
@@ -107,7 +108,7 @@ impl RetainedSegments {
                 tracing::warn!(
                     name,
                     retained_name,
-                    "keeping a segment that has an unreadable block"
+                    "keeping a segment that may have missing records"
                 );
                 file_system.rename_file(&name, &retained_name)?;
                 file_system.sync_directory()?;

@@ -15,7 +15,8 @@ use super::block_copies::BlockCopies;
 use super::block_hashes::{self, InstalledHashes};
 use super::frame::{Frame, FrameError, HEADER_LEN, get_frame_len};
 use super::record::{
-    ArchiveRecord, describe_damage, has_placeholder, parse_records_at, verify_received_records,
+    ArchiveRecord, MAX_COPY_LEN, describe_damage, has_anchored_record, has_placeholder,
+    parse_records_at, verify_received_records,
 };
 use super::remote::RemoteFiles;
 use super::retained::RetainedSegments;
@@ -49,6 +50,8 @@ pub struct Segments {
     /// Held to write a segment, so that no write goes to a file that is being replaced.
     write_lock: Mutex<()>,
     pub retained: RetainedSegments,
+    /// Caches [`Self::may_be_other_segment`] until the files are closed.
+    foreign_numbers: Mutex<BTreeSet<u64>>,
     unsynced: Mutex<Unsynced>,
     latch: Mutex<FailureLatch>,
     /// Offsets at which a read of a record failed. They need not be the start of a record.
@@ -105,6 +108,7 @@ impl Segments {
             directory_lock: RwLock::default(),
             write_lock: Mutex::default(),
             retained: RetainedSegments::default(),
+            foreign_numbers: Mutex::default(),
             unsynced: Mutex::default(),
             latch: Mutex::default(),
             suspects: Mutex::default(),
@@ -403,6 +407,7 @@ impl Segments {
     /// Makes the next reads open the files by name, which detects a removed or replaced file.
     pub fn close_files(&self) {
         drop(std::mem::take(&mut *self.open_files.lock()));
+        self.foreign_numbers.lock().clear();
     }
 
     pub fn get_first_suspect(&self) -> Option<u64> {
@@ -564,16 +569,22 @@ impl Segments {
         if file.is_remote() {
             return Ok(file);
         }
-        // The header follows from the name, and the records have their own checksums. So no read or
-        // append needs it, and an unreadable one stays as it is.
+        // The header follows from the name, and the records have their own checksums. So a wrong one
+        // is rewritten, and an unreadable one stays as it is.
         let (expected_header, mut header) = (self.encode_header(number), [0; FILE_HEADER_LEN as _]);
         if read_readable_blocks(&*file, 0, &mut header)? && header[..] != expected_header {
-            // A misdirected block can be a valid document of another kind, with that kind's version.
-            if let Err(error @ StorageError::UnsupportedVersion { found, .. }) =
-                decode_document(&name, FORMAT_VERSION, &header)
-                && header[..] == self.encode_versioned_header(found, number)
-            {
-                return Err(error);
+            match decode_document(&name, FORMAT_VERSION, &header) {
+                // A misdirected block can be a valid document of another kind, with that kind's version.
+                Err(error @ StorageError::UnsupportedVersion { found, .. })
+                    if header[..] == self.encode_versioned_header(found, number) =>
+                {
+                    return Err(error);
+                }
+                Ok(_) if self.may_be_other_segment(number)? => {
+                    let cause = format!("its header does not match segment {number}");
+                    return Err(StorageError::from_corruption(&name, cause));
+                }
+                _ => {}
             }
             tracing::warn!(name, "rewriting the header of an archive segment");
             file.write_at(0, &expected_header)?;
@@ -593,12 +604,33 @@ impl Segments {
         }
         let (_guard, name) = (self.directory_lock.write(), format_file_name(number));
         if self.file_system.open_file(&name)?.is_some() {
-            return self.open_file(number);
+            match self.open_file(number) {
+                Err(error) if error.is_corruption() => {
+                    self.retained.retain_renamed(&*self.file_system, "", &[number].into())?
+                }
+                result => return result,
+            }
         }
         let file = self.file_system.create_file(&name)?;
         file.write_at(0, &self.encode_header(number))?;
         self.unsynced.lock().has_directory_change = true;
         Ok(file)
+    }
+
+    /// Returns whether the records behind a foreign header may be foreign too, and pass their checks: one
+    /// without an anchor is valid at any offset. Block hashes, or an anchored record near the end, rule that out.
+    fn may_be_other_segment(&self, number: u64) -> Result<bool> {
+        if self.foreign_numbers.lock().contains(&number) {
+            return Ok(true);
+        }
+        let file = self.file_system.open_file(&format_file_name(number))?;
+        let len = file.map_or(Ok(0), |file| file.get_len())?.saturating_sub(FILE_HEADER_LEN);
+        let end = number * self.segment_len + len.min(self.segment_len);
+        let start = end.saturating_sub(2 * MAX_COPY_LEN as u64).max(number * self.segment_len);
+        let is_own = end <= self.get_hashed_len()
+            || has_anchored_record(&self.read_renamed("", start..end)?.0, start..end);
+        self.foreign_numbers.lock().extend((!is_own).then_some(number));
+        Ok(!is_own)
     }
 
     /// Retains `file`, which is segment `number`, and gives its name to a copy of its readable blocks.

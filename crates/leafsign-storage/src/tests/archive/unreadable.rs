@@ -68,6 +68,19 @@ fn append_keeps_the_records_behind_a_misdirected_header() {
     }
 }
 
+/// Records without anchors cannot show whether only the header is foreign.
+#[test]
+fn append_retains_a_segment_that_may_be_another_one() {
+    let (disk, len) = create_filled_disk(40);
+    let mut archive = open_archive(&disk, len).unwrap();
+    let header = &read_file(&disk, FIRST_SEGMENT)[..SEGMENT_HEADER_LEN as usize];
+    disk.open_file(LAST_SEGMENT).unwrap().unwrap().write_at(0, header).unwrap();
+    let segment = read_file(&disk, LAST_SEGMENT);
+    scrub_once(&archive.create_reader());
+    fill_archive(&mut archive, 40..41);
+    assert!(read_files(&disk, RETAINED_PREFIX) == [segment]);
+}
+
 #[test]
 fn repairs_each_block_that_stays_unreadable() {
     for position in (0..=LONG_SEGMENT_LEN).step_by(BLOCK_LEN as usize) {

@@ -53,5 +53,6 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
             "completed {name}: {supplied_len} bytes copied, {missing_len} bytes missing\n\
              Start the replica, and follow `leafsign cluster status`."
         )
-    })
+    })?;
+    Ok(())
 }
