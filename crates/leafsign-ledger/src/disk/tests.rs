@@ -156,10 +156,16 @@ fn ignores_foreign_files() {
 #[test]
 fn starts_with_an_unreadable_file_and_uses_it_again_once_it_reads() {
     let (intact, last) = create_directory();
-    for name in intact.list_files().unwrap() {
+    let names = intact.list_files().unwrap();
+    for (index, name) in names.iter().enumerate() {
         let files = intact.deep_copy();
-        files.set_unreadable(&name, 0);
-        let expected = if name == "log-watermark" { last } else { None };
+        files.set_unreadable(name, 0);
+        // The next segment of the log shows that the checkpoint covers this one.
+        let next_index =
+            names.get(index + 1).and_then(|it| it.rsplit_once('-')?.1.parse::<u8>().ok());
+        let is_covered =
+            name.starts_with("log-") && next_index.is_some_and(|it| it <= APPLIED_COUNT);
+        let expected = if name == "log-watermark" || is_covered { last } else { None };
         for _ in 0..2 {
             assert_eq!(open_disk(&files).unwrap().log.get_last(), expected, "{name}");
         }

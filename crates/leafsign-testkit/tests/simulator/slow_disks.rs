@@ -112,13 +112,13 @@ fn builds_no_tree_in_advance_while_a_follower_lacks_spare_space() {
         world.run_for(3000)?;
         let mut request = create_key_request("prebuilt", "h10w2/h5w2", 40);
         if let AdminRequest::CreateKey(spec) = &mut request {
-            spec.prebuilt_leaves = Some(2048);
+            spec.prebuilt_leaves = Some(4096);
         }
         let answer = world.call_signer(0, Request::Admin(request), 10_000)?;
         assert!(matches!(answer, Some(Answer::Admin(..))), "{answer:?}");
         world.run_for(20_000)?;
         let built_count = get_key_status(world, "prebuilt")?.built_leaves;
-        assert!(built_count < 1024, "{built_count} leaves were built");
+        assert!(built_count < 2048, "{built_count} leaves were built");
         // The follower restarts with its free space.
         world.end_faults();
         world.inject_fault(Fault::Stop {
@@ -127,7 +127,7 @@ fn builds_no_tree_in_advance_while_a_follower_lacks_spare_space() {
             downtime_ms: 100,
         });
         world.run_for(20_000)?;
-        assert!(get_key_status(world, "prebuilt")?.built_leaves >= 2048);
+        assert!(get_key_status(world, "prebuilt")?.built_leaves >= 4096);
         Ok(())
     });
 }

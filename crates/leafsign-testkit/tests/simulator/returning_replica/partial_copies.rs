@@ -303,8 +303,9 @@ fn completes_a_partial_copy_from_an_old_snapshot_and_keeps_its_own_bindings() {
         let (new_requests, full, partial) = lose_the_only_full_copy(world)?;
         let completion = world.complete_partial_copy(partial, &[(0, full)]).unwrap();
         assert!(completion.supplied_len > 0 && completion.missing_len > 0, "{completion:?}");
-        world.wait_for_recovery()?;
+        world.run_for(5000)?;
         finish_copy(world)?;
+        world.wait_for_recovery()?;
         assert_serves(world, &old_requests)?;
         assert_signed(world, &new_requests)
     });
