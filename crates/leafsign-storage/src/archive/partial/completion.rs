@@ -1,9 +1,12 @@
 //! Completes a stopped partial archive from other directories, if no running replica can be its source.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use crate::archive::frame::is_anchored_frame;
-use crate::archive::record::{LostRequests, MAX_COPY_LEN, encode_placeholder, parse_records_at};
+use crate::archive::frame::{get_frame_len, is_anchored_frame};
+use crate::archive::record::{
+    LostRequests, MAX_COPY_LEN, encode_placeholder, parse_records_at, starts_with_record,
+};
 use crate::archive::remote::file::FileId;
 use crate::archive::segment_names::{FILE_HEADER_LEN, format_file_name};
 use crate::archive::segments::Segments;
@@ -12,6 +15,8 @@ use crate::{Archive, FileSystem, Result};
 
 /// Each placeholder must fit in a reply to a peer.
 const MAX_PLACEHOLDER_LEN: u64 = 1 << 20;
+/// Holds a whole record, beside a part of another.
+const SEARCH_LEN: u64 = 2 * MAX_COPY_LEN as u64;
 
 /// A directory whose first `len` bytes of records are those of the partial archive's history.
 /// It is only read.
@@ -54,7 +59,7 @@ impl Archive {
     /// Returns what [`Self::complete_partial_copy`] would do.
     pub fn plan_completion(&self, sources: &[CompletionSource]) -> Result<Completion> {
         let (parts, segment_len) = (self.select_sources(sources)?, self.get_segment_len());
-        let supplied_len = parts.iter().map(|(_, _, len)| len).sum();
+        let supplied_len = parts.iter().map(|part| part.len).sum();
         Ok(Completion {
             supplied_len,
             missing_len: parts.len() as u64 * segment_len - supplied_len,
@@ -67,46 +72,134 @@ impl Archive {
     /// After a failure the archive is still partial, and has some more segments.
     pub fn complete_partial_copy(mut self, sources: &[CompletionSource]) -> Result<()> {
         self.index.get_mut().stop_workers();
-        let segments = &self.reader.catalog.segments;
-        let (disk, segment_len) = (&segments.remote.disk, segments.segment_len);
-        for (number, source, len) in self.select_sources(sources)? {
-            let (name, mut bytes) = (format_file_name(number), segments.encode_header(number));
-            if let Some(file) =
-                source.map(|it| it.file_system.open_file(&name)).transpose()?.flatten()
-            {
-                bytes.extend(file.read_range(FILE_HEADER_LEN, len as usize)?);
+        let (segments, parts) = (&*self.reader.catalog.segments, self.select_sources(sources)?);
+        let (whole_parts, short_parts): (Vec<_>, Vec<_>) =
+            parts.iter().partition(|part| part.len == segments.segment_len);
+        for part in whole_parts {
+            write_segment(segments, part.number, &part.read_bytes()?)?;
+        }
+        let mut filled_end = 0;
+        for gap in short_parts.chunk_by(|left, right| left.number + 1 == right.number) {
+            let (first, last) = (gap[0], gap[gap.len() - 1]);
+            let end = (last.number + 1) * segments.segment_len;
+            // A blob that is longer than the segments between two gaps joins them.
+            if filled_end < end {
+                let prefix = first.read_bytes()?;
+                let start = find_last_record_end(segments, first.number, &prefix)?;
+                filled_end = find_next_record(segments, end)?;
+                write_placeholders(segments, start..filled_end, (first.number, &prefix))?;
             }
-            let end = (number + 1) * segment_len;
-            for start in (number * segment_len + len..end).step_by(MAX_PLACEHOLDER_LEN as usize) {
-                let range = start..end.min(start + MAX_PLACEHOLDER_LEN);
-                // A range that is too short for a placeholder reads as a damaged record.
-                let placeholder = encode_placeholder(range.clone(), LostRequests::Unknown);
-                bytes.extend(placeholder.unwrap_or_else(|| vec![0; range.count()]));
-            }
-            let sparse_name = FileId::Segment(number).format_sparse_name();
-            let file = disk.create_file(&sparse_name)?;
-            file.write_at(0, &bytes)?;
-            file.sync()?;
-            disk.rename_file(&sparse_name, &name)?;
         }
         segments.remote.remove_remote_files()
     }
 
-    /// Returns the number of each unfetched segment, the source that has most of it, and that length.
-    fn select_sources<'a>(
-        &self,
-        sources: &'a [CompletionSource],
-    ) -> Result<Vec<(u64, Option<&'a CompletionSource>, u64)>> {
+    /// Returns each unfetched segment, with the source that has most of it.
+    fn select_sources<'a>(&self, sources: &'a [CompletionSource]) -> Result<Vec<Part<'a>>> {
         let (remote, segment_len) = (&self.reader.catalog.segments.remote, self.get_segment_len());
         ensure_argument!(remote.is_partial(), "the archive is no partial copy");
-        let ranges = remote.list_missing_ranges().into_iter();
-        let numbers = ranges.flat_map(|range| range.start / segment_len..range.end / segment_len);
-        let select_source = |number| {
-            sources.iter().try_fold((number, None, 0), |best, source| {
+        let (ranges, mut parts) = (remote.list_missing_ranges().into_iter(), Vec::<Part>::new());
+        for number in ranges.flat_map(|range| range.start / segment_len..range.end / segment_len) {
+            // Inside a gap, only a whole segment ends it.
+            let is_in_gap =
+                parts.last().is_some_and(|it| it.number + 1 == number && it.len < segment_len);
+            let mut part = Part { number, source: None, len: 0 };
+            for source in sources {
                 let len = source.measure_segment(number, segment_len)?;
-                Ok(if len > best.2 { (number, Some(source), len) } else { best })
-            })
-        };
-        numbers.map(select_source).collect()
+                if len > part.len && (len == segment_len || !is_in_gap) {
+                    (part.source, part.len) = (Some(source), len);
+                }
+            }
+            parts.push(part);
+        }
+        Ok(parts)
     }
+}
+
+/// The first `len` bytes of an unfetched segment.
+struct Part<'a> {
+    number: u64,
+    source: Option<&'a CompletionSource>,
+    len: u64,
+}
+
+impl Part<'_> {
+    fn read_bytes(&self) -> Result<Vec<u8>> {
+        let name = format_file_name(self.number);
+        let file = self.source.map_or(Ok(None), |source| source.file_system.open_file(&name))?;
+        file.map_or(Ok(Vec::new()), |file| file.read_range(FILE_HEADER_LEN, self.len as usize))
+    }
+}
+
+/// Returns `range` of the segments' files, with zeros for the missing ones.
+fn read_files(segments: &Segments, range: Range<u64>) -> Result<Vec<u8>> {
+    let (bytes, is_readable) = segments.read_renamed("", range.clone())?;
+    ensure_argument!(is_readable, "the archive has an unreadable block in {range:?}");
+    Ok(bytes)
+}
+
+/// Returns the end of the last whole record before a gap, which follows `prefix` in segment `number`.
+fn find_last_record_end(segments: &Segments, number: u64, prefix: &[u8]) -> Result<u64> {
+    let segment_start = number * segments.segment_len;
+    let start = segment_start.saturating_sub(SEARCH_LEN);
+    let bytes = [&read_files(segments, start..segment_start)?, prefix].concat();
+    let last = (0..bytes.len())
+        .rev()
+        .find(|index| is_record_start(&bytes[*index..], start + *index as u64));
+    let end = last.and_then(|index| Some(index + get_frame_len(&bytes[index..])?));
+    Ok(start + end.unwrap_or(if start == 0 { 0 } else { bytes.len() }) as u64)
+}
+
+/// Returns the start of the first whole record from `offset` on, or the archive's end.
+fn find_next_record(segments: &Segments, offset: u64) -> Result<u64> {
+    let end = segments.get_flushed_len().min(offset + SEARCH_LEN);
+    let bytes = read_files(segments, offset..end)?;
+    let start =
+        (offset..end).find(|start| is_record_start(&bytes[(start - offset) as usize..], *start));
+    Ok(start.unwrap_or(if end == segments.get_flushed_len() { end } else { offset }))
+}
+
+fn is_record_start(bytes: &[u8], offset: u64) -> bool {
+    is_anchored_frame(bytes) && starts_with_record(bytes, offset)
+}
+
+/// Fills `range` with placeholders. `prefix` precedes them in the missing segment `prefix_number`.
+fn write_placeholders(
+    segments: &Segments,
+    range: Range<u64>,
+    (prefix_number, prefix): (u64, &[u8]),
+) -> Result<()> {
+    let segment_len = segments.segment_len;
+    let (mut pending, mut encoded_end) = (Vec::new(), range.start);
+    for number in range.start / segment_len..range.end.div_ceil(segment_len) {
+        let start = number * segment_len;
+        let end = segments.get_flushed_len().min(start + segment_len);
+        let mut bytes = read_files(segments, start..end)?;
+        if number == prefix_number {
+            bytes[..prefix.len()].copy_from_slice(prefix);
+        }
+        while encoded_end < end.min(range.end) {
+            // The last two share the rest, so that neither is too short.
+            let rest_len = range.end - encoded_end;
+            let len = rest_len / rest_len.div_ceil(MAX_PLACEHOLDER_LEN).min(2);
+            let next = encoded_end..encoded_end + len.min(MAX_PLACEHOLDER_LEN);
+            encoded_end = next.end;
+            let placeholder = encode_placeholder(next.clone(), LostRequests::Unknown);
+            pending.extend(placeholder.unwrap_or_else(|| vec![0; next.count()]));
+        }
+        let indexes =
+            (range.start.max(start) - start) as usize..(range.end.min(end) - start) as usize;
+        bytes.splice(indexes.clone(), pending.drain(..indexes.len()));
+        write_segment(segments, number, &bytes)?;
+    }
+    Ok(())
+}
+
+/// Creates or replaces segment `number` atomically. The next opening removes the temporary file.
+fn write_segment(segments: &Segments, number: u64, bytes: &[u8]) -> Result<()> {
+    let (disk, temporary_name) =
+        (&segments.remote.disk, FileId::Segment(number).format_sparse_name());
+    let file = disk.create_file(&temporary_name)?;
+    file.write_at(0, &[&segments.encode_header(number), bytes].concat())?;
+    file.sync()?;
+    disk.rename_file(&temporary_name, &format_file_name(number))
 }
