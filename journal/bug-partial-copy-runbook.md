@@ -20,7 +20,7 @@ That does not help if the backup or the snapshot ends before the records that th
 ## Fix
 
 - `cluster restore` runs while no full copy is ready. The status and the runbook name that remedy first.
-- `cluster complete-copy` copies the unfetched segments from other data directories. It writes placeholders for the rest only if the operator states their exact length. The existing runbook for lost records follows.
+- `cluster repair-archive` copies the unfetched segments from other data directories. It writes placeholders for the rest only if the operator states their exact length. The existing runbook for lost records follows.
 
 The first version filled only the missing segments, and left the halves of the records at a gap's ends as damage. In the simulator, a partial copy that fetched those halves then had not finished after 20 s. The placeholders now cover them too.
 

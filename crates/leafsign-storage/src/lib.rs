@@ -21,10 +21,10 @@ pub use archive::SyntheticHistory;
 pub use archive::encode_placeholder;
 pub use archive::{
     Archive, ArchiveReader, ArchiveRecord, Attribution, BindingRecord, BlockHash, BlockHashes,
-    BlockLayout, CachedIdHash, Completion, CompletionSource, EVENT_BLOB_KIND, Fetch, FetchLimits,
-    FetchResult, HistoryHash, HistoryRequest, IndexCheck, IndexCheckStep, IndexFileVerifier,
-    IndexListing, InstalledHashes, ListedFile, LostRequests, MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN,
-    MissingRanges, PartialCopy, PlannedLookup, ScrubCursor, SearchFilter, TermHasher,
+    BlockLayout, CachedIdHash, Completion, EVENT_BLOB_KIND, Fetch, FetchLimits, FetchResult,
+    HistoryHash, HistoryRequest, IndexCheck, IndexCheckStep, IndexFileVerifier, IndexListing,
+    InstalledHashes, ListedFile, LostRequests, MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN, MissingRanges,
+    PartialCopy, PlannedLookup, RecordSource, ScrubCursor, SearchFilter, SourceRepair, TermHasher,
     compute_block_hash, get_whole_records_len, has_placeholder, is_placeholder_frame,
     parse_records_at, skip_records, starts_with_record, verify_received_records,
 };

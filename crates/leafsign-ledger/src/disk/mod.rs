@@ -3,9 +3,9 @@
 //! Everything here blocks. The checkpoint and the archive prefix that it names hold only committed
 //! entries; the log holds the entries after them.
 
-mod completion;
 mod copy;
 mod log_version;
+mod offline_repair;
 mod quarantine;
 mod replacement;
 #[cfg(test)]
@@ -19,9 +19,9 @@ use leafsign_protocol::operator::Checkpoint;
 use leafsign_protocol::{decode, encode};
 use serde::{Deserialize, Serialize};
 
-pub use self::completion::PartialDirectory;
 pub use self::copy::CopyProgress;
 pub use self::log_version::find_log_version;
+pub use self::offline_repair::StoppedDirectory;
 pub use self::quarantine::{
     HistoryEpochs, has_quarantined_files, list_renamed_files, remove_copied_files,
     remove_replaced_files, rename_discarded_segments, return_copied_segments,

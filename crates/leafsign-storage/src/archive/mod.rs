@@ -5,6 +5,7 @@
 //! | `frame`, `record` | the encoding of the stream |
 //! | `segments`, `writer`, `migration` | the files that hold the stream |
 //! | `retained`, `renamed_repair` | replaced files that may hold the only copy of a record |
+//! | `source_repair` | the repair of a stopped archive from another directory |
 //! | `checksums`, `span_table` | what reveals valid records that were not appended there |
 //! | `prefix`, `block_hashes`, `block_copies`, `record_proofs` | the hashed blocks of the records that have no anchors |
 //! | `index` | the indexes on disk, and the request lookup |
@@ -34,6 +35,7 @@ mod scrub;
 mod search;
 mod segment_names;
 mod segments;
+mod source_repair;
 mod span_table;
 #[cfg(feature = "synthetic")]
 mod synthetic;
@@ -55,7 +57,7 @@ pub use self::index::{CachedIdHash, IndexFileVerifier, PlannedLookup, TermHasher
 use self::index::{Catalog, RequestIndex};
 pub use self::index_check::{IndexCheck, IndexCheckStep};
 pub use self::lost_ranges::MissingRanges;
-pub use self::partial::{Completion, CompletionSource, FetchLimits, PartialCopy};
+pub use self::partial::{Completion, FetchLimits, PartialCopy, RecordSource};
 pub use self::reader::ArchiveReader;
 #[cfg(feature = "simulation")]
 pub use self::record::encode_placeholder;
@@ -69,6 +71,7 @@ pub use self::remote::request::{Fetch, FetchResult, HistoryRequest, IndexListing
 pub use self::scrub::ScrubCursor;
 pub use self::search::SearchFilter;
 use self::segments::Segments;
+pub use self::source_repair::SourceRepair;
 #[cfg(feature = "synthetic")]
 pub use self::synthetic::SyntheticHistory;
 use self::writer::Writer;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use leafsign_ledger::ReplicaError;
-use leafsign_ledger::disk::{PartialDirectory, read_checkpoint};
+use leafsign_ledger::disk::{StoppedDirectory, read_checkpoint};
 use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_ledger::storage::{
     Archive, Completion, FileSystem, MemoryFileSystem, StorageError, has_placeholder,
@@ -138,7 +138,7 @@ impl World {
         target.sync()
     }
 
-    /// Stops `slot`, and runs `cluster complete-copy` on its disk with the disks of `sources`.
+    /// Stops `slot`, and runs `cluster repair-archive` on its disk with the disks of `sources`.
     pub fn complete_partial_copy(
         &mut self,
         slot: Slot,
@@ -147,7 +147,7 @@ impl World {
         let node = NodeId::Replica(slot);
         self.inject_fault(Fault::Stop { nodes: vec![node], how: Stop::Kill, downtime_ms: 100 });
         let disk: Arc<dyn FileSystem> = Arc::new(self.replicas[&node].disk.clone());
-        let mut directory = PartialDirectory::open(&disk, &self.settings.create_storage_options())?;
+        let mut directory = StoppedDirectory::open(&disk, &self.settings.create_storage_options())?;
         for (snapshot, slot) in sources {
             let disk = &self.snapshots[*snapshot].replicas[usize::from(slot.0)].disk;
             directory.add_source(Arc::new(disk.deep_copy()))?;

@@ -18,9 +18,8 @@ const MAX_PLACEHOLDER_LEN: u64 = 1 << 20;
 /// Holds a whole record, beside a part of another.
 const SEARCH_LEN: u64 = 2 * MAX_COPY_LEN as u64;
 
-/// A directory whose first `len` bytes of records are those of the partial archive's history.
-/// It is only read.
-pub struct CompletionSource {
+/// Another data directory, whose first `len` bytes of records are committed. It is only read.
+pub struct RecordSource {
     pub file_system: Arc<dyn FileSystem>,
     pub len: u64,
 }
@@ -33,7 +32,7 @@ pub struct Completion {
     pub missing_len: u64,
 }
 
-impl CompletionSource {
+impl RecordSource {
     /// Extends `len` over the valid, anchored records that follow it.
     pub fn include_later_records(&mut self, segment_len: u64) -> Result<()> {
         let segments = Segments::new(self.file_system.clone(), segment_len);
@@ -57,7 +56,7 @@ impl CompletionSource {
 
 impl Archive {
     /// Returns what [`Self::complete_partial_copy`] would do.
-    pub fn plan_completion(&self, sources: &[CompletionSource]) -> Result<Completion> {
+    pub fn plan_completion(&self, sources: &[RecordSource]) -> Result<Completion> {
         let (parts, segment_len) = (self.select_sources(sources)?, self.get_segment_len());
         let supplied_len = parts.iter().map(|part| part.len).sum();
         Ok(Completion {
@@ -66,11 +65,11 @@ impl Archive {
         })
     }
 
-    /// Copies the unfetched segments from `sources`, and fills what none has with placeholders whose
-    /// requests are unknown. The next opening finds a whole archive, and builds the rest of its index.
+    /// Copies the unfetched segments from `sources`, which must be of this history, and fills what none
+    /// has with placeholders whose requests are unknown. The next opening finds a whole archive, and builds the rest of its index.
     ///
     /// After a failure the archive is still partial, and has some more segments.
-    pub fn complete_partial_copy(mut self, sources: &[CompletionSource]) -> Result<()> {
+    pub fn complete_partial_copy(mut self, sources: &[RecordSource]) -> Result<()> {
         self.index.get_mut().stop_workers();
         let (segments, parts) = (&*self.reader.catalog.segments, self.select_sources(sources)?);
         let (whole_parts, short_parts): (Vec<_>, Vec<_>) =
@@ -94,7 +93,7 @@ impl Archive {
     }
 
     /// Returns each unfetched segment, with the source that has most of it.
-    fn select_sources<'a>(&self, sources: &'a [CompletionSource]) -> Result<Vec<Part<'a>>> {
+    fn select_sources<'a>(&self, sources: &'a [RecordSource]) -> Result<Vec<Part<'a>>> {
         let (remote, segment_len) = (&self.reader.catalog.segments.remote, self.get_segment_len());
         ensure_argument!(remote.is_partial(), "the archive is no partial copy");
         let (ranges, mut parts) = (remote.list_missing_ranges().into_iter(), Vec::<Part>::new());
@@ -118,7 +117,7 @@ impl Archive {
 /// The first `len` bytes of an unfetched segment.
 struct Part<'a> {
     number: u64,
-    source: Option<&'a CompletionSource>,
+    source: Option<&'a RecordSource>,
     len: u64,
 }
 

@@ -17,5 +17,5 @@ mod completion;
 mod fetching;
 mod serving;
 
-pub use self::completion::{Completion, CompletionSource};
+pub use self::completion::{Completion, RecordSource};
 pub use self::fetching::{FetchLimits, PartialCopy};

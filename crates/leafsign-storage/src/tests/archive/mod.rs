@@ -6,6 +6,7 @@ mod partitions;
 mod placeholders;
 mod prefix;
 mod search;
+mod source_repair;
 mod unknown_requests;
 mod unreadable;
 

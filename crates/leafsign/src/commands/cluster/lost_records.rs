@@ -108,7 +108,7 @@ pub fn describe_lost_records(statuses: &[&ReplicaStatus]) -> Option<String> {
     Some(format!(
         "{byte_count} bytes of records, from archive offset {offset}, are lost together with their index. Any \
          request ID can be among them, so the keys that are older than those records answer only retries. Start \
-         or reconnect any missing replica, or copy the segment from a backup (docs/operating/damaged-archive.md). \
+         or reconnect any missing replica, or repair one from a backup (docs/operating/damaged-archive.md). \
          If neither helps, run `leafsign cluster accept-lost-records --operator-config operator.toml --byte-count {byte_count}`. A \
          retry of a lost request then gets a new leaf; no leaf is reused."
     ))
@@ -122,8 +122,8 @@ pub fn describe_placeholders(statuses: &[&ReplicaStatus]) -> Option<String> {
     (leader.lost_ranges.0.is_empty() && leader.cluster_version >= 5).then(|| {
         format!(
             "{byte_count} bytes of records, from archive offset {offset}, are lost on every running replica, so \
-             their retries, backups and some audit searches fail. Start or reconnect any missing replica, or copy \
-             the segment from a backup (docs/operating/damaged-archive.md). If neither helps, run `leafsign cluster \
+             their retries, backups and some audit searches fail. Start or reconnect any missing replica, or \
+             repair one from a backup (docs/operating/damaged-archive.md). If neither helps, run `leafsign cluster \
              accept-lost-records --operator-config operator.toml --byte-count {byte_count}`."
         )
     })

@@ -6,12 +6,12 @@ mod apply;
 mod backup;
 mod backup_index;
 mod bootstrap;
-mod complete_copy;
 mod init;
 mod key_rotation;
 mod links;
 mod lost_records;
 pub mod receipt;
+mod repair_archive;
 mod restore;
 pub mod status;
 pub mod stores;
@@ -50,8 +50,8 @@ enum Command {
     AcceptLostRecords(lost_records::Args),
     /// Fill a stopped replica's empty data directory from a backup
     Restore(restore::Args),
-    /// Give a stopped partial copy its old records from snapshots, if no full copy is left
-    CompleteCopy(complete_copy::Args),
+    /// Give a stopped replica the records that it lacks, from a restored backup or a snapshot
+    RepairArchive(repair_archive::Args),
     /// Revoke a lost machine's certificates, and write the files for its successor
     Replace(init::ReplaceArgs),
     /// Wrap every seed with the key that was appended to the key-encryption secret, while the ledger serves
@@ -83,8 +83,8 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
             Command::AcceptLostRecords(args) => lost_records::run(args, options).await,
             Command::AcceptArchive(args) => accept_archive::run(args, options).await,
             Command::Restore(args) => restore::run(args, options).await,
-            Command::CompleteCopy(args) => {
-                tokio::task::block_in_place(|| complete_copy::run(args, options))
+            Command::RepairArchive(args) => {
+                tokio::task::block_in_place(|| repair_archive::run(args, options))
             }
             Command::Replace(args) => init::run_replace(args, options).await,
             Command::RotateKeyEncryptionKey(args) => key_rotation::run(args, options).await,

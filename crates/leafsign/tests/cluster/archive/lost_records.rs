@@ -53,6 +53,46 @@ fn answers_retries_whose_certificate_no_replica_has() {
     assert!(status.starts_with("ready"), "{status}");
 }
 
+#[test]
+fn repairs_a_lost_record_from_a_backup_of_a_dropped_history() {
+    let recorded = start_cluster();
+    let (fixture, cluster) = (&recorded.fixture, &recorded.fixture.cluster);
+    let mut signatures = vec![fixture.sign_on(0, "lost-request").unwrap()];
+    signatures.extend(fixture.sign_batch_on(0, "shared", 5));
+    let backup = "leafsign cluster backup --output-directory backup";
+    fixture.run_shell(backup);
+    fixture.sign_batch_on(0, "dropped", 30);
+    fixture.run_shell(backup);
+    cluster.ledgers.iter().for_each(Node::kill);
+    cluster.ledgers.iter().for_each(Node::wipe_data);
+    let node = cluster.get_ledger(0);
+    let restore = "env -u LEAFSIGN_OPERATOR_CONFIG leafsign cluster restore --backup backup";
+    fixture.run_shell(&format!("{restore} --generation 1 --data-dir {}", node.data_dir.display()));
+    cluster.ledgers.iter().for_each(Node::start);
+    fixture.run_shell("leafsign recover --restored --stores-intact --yes");
+    cluster.wait_until_ready();
+    signatures.extend(fixture.sign_batch_on(0, "new", 40));
+    restart_with_damage(&recorded, |node| flip_binding_bit(node, "lost-request"));
+    recorded.wait_for_status("ready", "lost on every running replica");
+
+    fixture.run_shell(&format!("{restore} --data-dir spare"));
+    node.kill();
+    let mut lines = MANUAL.lines().map(str::trim);
+    let command = lines.find(|line| line.starts_with("leafsign cluster repair-archive")).unwrap();
+    let output = fixture.run_shell(&format!("DATA_DIR={}\n{command}", node.data_dir.display()));
+    assert!(output.contains("skipped") && !output.contains("repaired 0 "), "{output}");
+    node.start();
+    wait_until("no replica is damaged", || {
+        let status = fixture.run_shell("leafsign cluster status 2>&1 || true");
+        (status.starts_with("ready") && !status.contains("damaged")).then_some(())
+    });
+    let mut retries = vec![fixture.sign_on(0, "lost-request").unwrap()];
+    retries.extend(
+        [("shared", 5), ("new", 40)].iter().flat_map(|it| fixture.sign_batch_on(0, it.0, it.1)),
+    );
+    assert!(retries.iter().map(|it| &it.bytes).eq(signatures.iter().map(|it| &it.bytes)));
+}
+
 /// Upgrades the data of `release`, and stops the cluster once a checkpoint has the hash of each certificate.
 fn upgrade_and_hash_certificates(release: &str) -> ReleaseFixture {
     let fixture = ReleaseFixture::extract(release, "killed");

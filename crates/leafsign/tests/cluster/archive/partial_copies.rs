@@ -158,11 +158,12 @@ fn stopped_partial_copy_is_completed_from_another_directory() {
     fixture.cluster.get_ledger(0).start();
     wait_for_advice(&fixture, "no full copy of the history is ready, so ledger-0, ledger-1", 0);
     let node = fixture.cluster.get_ledger(1);
-    let complete = format!("leafsign cluster complete-copy --data-dir {}", node.data_dir.display());
+    let complete =
+        format!("leafsign cluster repair-archive --data-dir {}", node.data_dir.display());
     fixture.assert_failure(&complete, 1, "another process is using this directory");
     node.kill();
     fixture.assert_failure(&complete, 1, "--missing-byte-count");
-    let output = run_manual_block(&fixture, "leafsign cluster complete-copy", 1);
+    let output = run_manual_block(&fixture, "leafsign cluster repair-archive", 1);
     assert!(output.contains(" 0 bytes missing"), "{output}");
     node.start();
     wait_for_advice(&fixture, "not a full copy yet: ledger-0, ledger-2.", 1);
