@@ -219,7 +219,7 @@ fn answered_unfreeze_is_not_applied_again_after_a_restore() {
 
 fn upgrade_cluster(world: &mut World) -> Outcome {
     world.finish_upgrade();
-    let is_raised = |world: &World| world.list_statuses().any(|it| it.cluster_version == 5);
+    let is_raised = |world: &World| world.list_statuses().any(|it| it.cluster_version >= 5);
     assert!(world.run_until(15_000, is_raised)?, "the cluster version did not rise");
     keep_signing(world, 2000)
 }

@@ -188,7 +188,7 @@ fn replays_the_raise_to_version_5_past_a_record_that_is_lost_with_its_index() {
         for slot in world.list_slots() {
             world.inject_fault(Fault::InstallBuild { slot, build: Build::default() });
         }
-        let is_raised = |world: &World| world.list_statuses().any(|it| it.cluster_version == 5);
+        let is_raised = |world: &World| world.list_statuses().any(|it| it.cluster_version >= 5);
         assert!(world.run_until(5000, is_raised)?);
         lose_record_and_index(world, &world.list_slots(), &lost)?;
         assert_old_key_waits(world, &[lost, replayed])
