@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use bytes::Bytes;
 use leafsign_client::{Message, MessageFile};
 use leafsign_formats::{
@@ -12,7 +12,9 @@ use leafsign_formats::{
     format_c_array,
 };
 use leafsign_lms::{HssPublicKey, HssSignature, encode_hss_prefix, verify_lms};
-use leafsign_pkix::{CmsSignature, SignedDocument, create_signed_attributes, read_certificate_key};
+use leafsign_pkix::{
+    CmsSignature, DocumentKind, SignedDocument, create_signed_attributes, read_certificate_key,
+};
 use leafsign_protocol::DeviceProfile;
 use sha2::digest::DynDigest;
 use sha2::{Sha256, Sha384, Sha512};
@@ -214,10 +216,18 @@ pub fn read_public_key(path: &Path) -> anyhow::Result<Vec<u8>> {
 
 /// Like [`read_public_key`], for a file's `bytes`. A certificate stands for its key.
 pub fn parse_public_key(bytes: &[u8]) -> anyhow::Result<Vec<u8>> {
-    match decode_public_key(bytes) {
-        Err(_) if !SignedDocument::parse_file(bytes).is_empty() => Ok(read_certificate_key(bytes)?),
-        result => Ok(result?),
+    let documents = SignedDocument::parse_file(bytes);
+    let public_key = match decode_public_key(bytes) {
+        Err(_) if !documents.is_empty() => return Ok(read_certificate_key(bytes)?),
+        result => result?,
+    };
+    if let Some(certificate) = documents.iter().find(|it| it.kind == DocumentKind::Certificate) {
+        ensure!(
+            read_certificate_key(&certificate.encode_der()?).is_ok_and(|it| it == public_key),
+            "it has a public key and a certificate of another key; remove one of them"
+        );
     }
+    Ok(public_key)
 }
 
 /// Reads a signature in any supported encoding. A plain one has no attributes, and may be bare LMS.

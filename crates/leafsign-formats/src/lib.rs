@@ -21,7 +21,7 @@ pub use crate::key_info::{HSS_ALGORITHM, create_key_info, unwrap_key_info};
 use crate::key_info::{decode_key_info, encode_key_info};
 pub use crate::private_key::{PrivateKey, PrivateKeyError};
 use crate::text::{Content, decode_if_text};
-pub use crate::text::{decode_documents, encode_pem};
+pub use crate::text::{decode_documents, decode_whole_document, encode_pem};
 
 const SEQUENCE_TAG: u8 = 0x30;
 const BIT_STRING_TAG: u8 = 0x03;

@@ -96,6 +96,20 @@ pub fn decode_documents(bytes: &[u8]) -> Result<Vec<Vec<u8>>, FormatError> {
     }
 }
 
+/// Returns the label and the DER value of a file that has one PEM block, and otherwise only white space.
+/// A binary file is its own value, without a label. Unlike [`decode_documents`], it ignores no content.
+pub fn decode_whole_document(bytes: &[u8]) -> Option<(Option<String>, Vec<u8>)> {
+    let Some(text) = convert_to_text(bytes) else { return Some((None, bytes.into())) };
+    // The conversion drops half a unit at the end of UTF-16.
+    if bytes.contains(&0) && !bytes.len().is_multiple_of(2) {
+        return None;
+    }
+    let (label, rest) = text.trim_ascii().strip_prefix("-----BEGIN ")?.split_once("-----")?;
+    let base64 = rest.strip_suffix(&format!("-----END {label}-----"))?;
+    let der = STANDARD_PAD_INDIFFERENT.decode(String::from_iter(base64.split_ascii_whitespace()));
+    Some((Some(label.into()), der.ok()?))
+}
+
 fn parse_pem_blocks(text: &str) -> Result<Vec<pem::Pem>, FormatError> {
     // The parser takes everything before a blank line for headers, so blank lines are kept only
     // if the block is no Base64 without them.

@@ -2,7 +2,7 @@
 
 use der::asn1::{Any, BitString};
 use der::{Decode, Encode, Sequence};
-use leafsign_formats::{HSS_ALGORITHM, decode_documents, encode_pem};
+use leafsign_formats::{HSS_ALGORITHM, decode_documents, decode_whole_document, encode_pem};
 use leafsign_lms::verify_hss;
 use x509_cert::Certificate;
 use x509_cert::request::CertReq;
@@ -14,6 +14,16 @@ use crate::Error;
 pub enum DocumentKind {
     Certificate,
     Request,
+}
+
+impl DocumentKind {
+    /// Returns the label that this program writes, and then its older forms (RFC 7468).
+    fn get_pem_labels(self) -> &'static [&'static str] {
+        match self {
+            Self::Certificate => &["CERTIFICATE", "X509 CERTIFICATE", "X.509 CERTIFICATE"],
+            Self::Request => &["CERTIFICATE REQUEST", "NEW CERTIFICATE REQUEST"],
+        }
+    }
 }
 
 /// The signed part stays as it was encoded.
@@ -50,6 +60,14 @@ impl SignedDocument {
         decode_documents(bytes).iter().flatten().filter_map(|der| Self::from_der(der)).collect()
     }
 
+    /// Returns the document of a file that has nothing else, so that its signature covers the whole file.
+    pub fn parse_whole_file(bytes: &[u8]) -> Option<Self> {
+        let (label, der) = decode_whole_document(bytes)?;
+        let document = Self::from_der(&der)?;
+        let labels = document.kind.get_pem_labels();
+        label.is_none_or(|label| labels.contains(&label.as_str())).then_some(document)
+    }
+
     pub(crate) fn from_der(der: &[u8]) -> Option<Self> {
         let kind = match Certificate::from_der(der) {
             Ok(_) => DocumentKind::Certificate,
@@ -63,11 +81,7 @@ impl SignedDocument {
     }
 
     pub fn encode_pem(&self) -> Result<Vec<u8>, Error> {
-        let label = match self.kind {
-            DocumentKind::Certificate => "CERTIFICATE",
-            DocumentKind::Request => "CERTIFICATE REQUEST",
-        };
-        Ok(encode_pem(label, self.encode_der()?))
+        Ok(encode_pem(self.kind.get_pem_labels()[0], self.encode_der()?))
     }
 
     /// Returns the signed bytes and their HSS signature.

@@ -1,5 +1,6 @@
 //! `leafsign verify`: offline verification of signatures.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -9,7 +10,7 @@ use leafsign_lms::{
     HssPublicKey, HssSignature, KeyParams, MessageDigest, MessageHasher, VerifyError, VerifyJob,
     verify_hss_batch,
 };
-use leafsign_pkix::{CmsSignature, SignedDocument};
+use leafsign_pkix::{CmsSignature, DocumentKind, SignedDocument};
 use leafsign_protocol::{KeyLeafIndex, Sectors};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -43,7 +44,7 @@ pub struct Args {
     /// The `--recovery-leaves` that the key was created with, for the reported generation
     #[arg(long, value_name = "N")]
     recovery_leaves: Option<u64>,
-    /// The signed files; - is standard input. A certificate or a request needs no FILE.sig
+    /// The signed files; - is standard input. A file with only a certificate or a request needs no FILE.sig
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
 }
@@ -66,7 +67,7 @@ struct FileReport {
     verdict: Verdict,
 }
 
-#[derive(Clone, Serialize)]
+#[derive(Clone, Default, Serialize)]
 struct Verdict {
     valid: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -74,6 +75,9 @@ struct Verdict {
     /// A lower bound: it is counted from the generation that created the key.
     #[serde(skip_serializing_if = "Option::is_none")]
     generation: Option<u8>,
+    /// What the file is, if its signature is inside it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    document: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
 }
@@ -81,8 +85,8 @@ struct Verdict {
 /// A well-formed HSS signature, and the digest of the message for the signature's leaf.
 struct HashedFile {
     signature: Vec<u8>,
-    leaf_index: Option<KeyLeafIndex>,
-    generation: Option<u8>,
+    /// It applies if the signature verifies.
+    valid_verdict: Verdict,
     digest: MessageDigest,
     /// The other values of `--prehash` are tried on this, if the signature is invalid. `None` for a
     /// file that can be opened again, so that a batch holds no descriptors, and for a long stream.
@@ -133,17 +137,27 @@ impl Verifier<'_> {
         let mut file =
             (!is_stream(path)).then(|| MessageFile::open(path)).transpose()?.map(Message::from);
         let default_path = path.with_added_extension("sig");
+        let mut document_name = None;
+        // A dangling link, or a name that cannot be examined, may stand for a signature.
+        let lacks_signature_file = || {
+            self.args.signature.is_none()
+                && default_path.symlink_metadata().is_err_and(|it| it.kind() == ErrorKind::NotFound)
+        };
         let (signature, signed_attributes) =
             match read_signature(self.args.signature.as_ref().unwrap_or(&default_path)) {
                 Ok(CmsSignature { hss_signature, signed_attributes }) => {
                     (hss_signature, signed_attributes)
                 }
-                Err(error) if self.args.signature.is_some() || default_path.exists() => {
-                    return Err(error);
-                }
+                Err(error) if !lacks_signature_file() => return Err(error),
                 Err(error) => {
-                    let (signed_part, signature) = read_document(path).ok_or(error)??;
-                    file = Some(signed_part.into());
+                    let document = read_document(path, error)?;
+                    let name = match document.kind {
+                        DocumentKind::Certificate => "certificate",
+                        DocumentKind::Request => "certificate request",
+                    };
+                    ensure!(self.args.prehash.is_none(), "a {name} takes no --prehash");
+                    let (signed_part, signature) = document.split_signature()?;
+                    (file, document_name) = (Some(signed_part.into()), Some(name));
                     (signature, None)
                 }
             };
@@ -154,8 +168,13 @@ impl Verifier<'_> {
         let signature = convert_signature_to_hss(signature, self.args.format, &self.parsed_key)?;
         let parsed_signature = HssSignature::parse(&self.parsed_key, &signature)
             .map_err(|error| anyhow!("invalid signature: {error}"))?;
-        let leaf_index = parsed_signature.compute_key_leaf_index();
-        let generation = find_generation(&parsed_signature, self.args.recovery_leaves)?;
+        let valid_verdict = Verdict {
+            valid: true,
+            leaf_index: parsed_signature.compute_key_leaf_index(),
+            generation: find_generation(&parsed_signature, self.args.recovery_leaves)?,
+            document: document_name,
+            error: None,
+        };
         let mut hasher = MessageHasher::for_hss_signature(self.public_key, &signature)?;
         let mut prehasher = (signed_attributes.as_ref().map(|_| Prehash::Sha256))
             .or(self.args.prehash)
@@ -187,7 +206,7 @@ impl Verifier<'_> {
             (None, _) => {}
         }
         let stream_copy = stream_copy.map(Message::from);
-        Ok(HashedFile { signature, leaf_index, generation, digest: hasher.finish(), stream_copy })
+        Ok(HashedFile { signature, valid_verdict, digest: hasher.finish(), stream_copy })
     }
 
     fn verify_batch(
@@ -205,12 +224,11 @@ impl Verifier<'_> {
             let result = file.map_err(|error| format!("{error:#}")).and_then(|file| {
                 let outcome = outcomes.next().expect("each hashed file has a job");
                 outcome
-                    .map(|()| (file.leaf_index, file.generation))
+                    .map(|()| file.valid_verdict.clone())
                     .map_err(|error| self.explain_error(path, file, error))
             });
-            let ((leaf_index, generation), error) =
-                (result.clone().unwrap_or_default(), result.err());
-            let verdict = Verdict { valid: error.is_none(), leaf_index, generation, error };
+            let verdict =
+                result.unwrap_or_else(|error| Verdict { error: Some(error), ..Verdict::default() });
             FileReport { file: path.to_string_lossy().into_owned(), verdict }
         };
         paths.iter().zip(files).map(create_report).collect()
@@ -240,17 +258,24 @@ impl Verifier<'_> {
     }
 }
 
-/// Returns the signed part and the signature of a certificate or a request, or `None` for any other file.
-fn read_document(path: &Path) -> Option<anyhow::Result<(Vec<u8>, Vec<u8>)>> {
-    let bytes = (!is_stream(path)).then(|| read_small_file(path))?.ok()?;
-    match &SignedDocument::parse_file(&bytes)[..] {
-        [] => None,
-        [document] => Some(document.split_signature().map_err(Into::into)),
-        documents => Some(Err(anyhow!(
-            "the file has {} certificates or requests; verify each by itself",
-            documents.len()
-        ))),
-    }
+/// Returns the certificate or the request that is the whole file. Any other file fails with
+/// `missing_signature`, since a document that it quotes says nothing about the rest of it.
+fn read_document(path: &Path, missing_signature: anyhow::Error) -> anyhow::Result<SignedDocument> {
+    let Some(Ok(bytes)) = (!is_stream(path)).then(|| read_small_file(path)) else {
+        return Err(missing_signature);
+    };
+    SignedDocument::parse_whole_file(&bytes).ok_or_else(|| {
+        match SignedDocument::parse_file(&bytes).len() {
+            0 => missing_signature,
+            1 => anyhow!(
+                "{missing_signature:#}. The file quotes a certificate or a request, which does not \
+                 cover the rest of it; to verify that document, save it alone as PEM or DER"
+            ),
+            count => {
+                anyhow!("the file has {count} certificates or requests; verify each by itself")
+            }
+        }
+    })
 }
 
 /// Returns `None` for a key whose shape no cluster has.
@@ -288,11 +313,16 @@ fn report_results(
             // An error from opening the file names it already.
             eprintln!("error: {file}: {}", error.trim_start_matches(&format!("{file}: ")));
             failure_count += 1;
-        } else if let Some(generation @ 1..) = verdict.generation {
-            text += &format!("{file}: valid signature, generation {generation} or later\n");
-        } else {
-            text += &format!("{file}: valid signature\n");
+            continue;
         }
+        text += &format!("{file}: valid signature");
+        if let Some(document) = verdict.document {
+            text += &format!(" inside this {document}");
+        }
+        if let Some(generation @ 1..) = verdict.generation {
+            text += &format!(", generation {generation} or later");
+        }
+        text.push('\n');
     }
     let verdict = match results.as_slice() {
         [result] => result.verdict.clone(),
@@ -302,7 +332,7 @@ fn report_results(
                     format!("{failure_count} of {} files have no valid signature", results.len())
                 })
                 .inspect(|error| eprintln!("error: {error}"));
-            Verdict { valid: error.is_none(), leaf_index: None, generation: None, error }
+            Verdict { valid: error.is_none(), error, ..Verdict::default() }
         }
     };
     let code = (!verdict.valid).then_some(());

@@ -69,4 +69,5 @@ mod store_addresses;
 mod store_certificates;
 mod token_ids;
 mod upgrade;
+mod verify_documents;
 mod witnesses;
