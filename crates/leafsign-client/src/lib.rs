@@ -29,6 +29,7 @@ mod encoding;
 mod endpoints;
 mod error;
 mod key_exchange;
+mod leaf_budget;
 mod login;
 mod message;
 mod ping_timer;

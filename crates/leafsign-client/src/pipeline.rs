@@ -1,14 +1,17 @@
 //! Signs any number of messages in concurrent batches on all signers, in order and in bounded memory.
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use leafsign_flow::{DelayWindow, Permit};
 use leafsign_protocol::Attributes;
 use leafsign_protocol::limits::MAX_BATCH_COUNT;
 use tokio::task::JoinSet;
 
 use crate::batch::LastSignatureTime;
+use crate::leaf_budget::{LeafBudget, fetch_usable_leaf_count};
 use crate::{BatchRequest, Client, Error, Signature, UploadWindow};
 
 /// A full batch would delay the first results, and leave too few batches to spread over the signers.
@@ -37,12 +40,21 @@ pub type GroupResults = Vec<Result<Signature, Error>>;
 ///
 /// Each address of an endpoint holds as many requests as it has recently answered, so every signer stays busy, and
 /// a slow or distant one gets few.
+///
+/// A request never takes the leaf or the request ID that an earlier one needs: groups run one at a time
+/// near the end of the key or of a quota, and a group waits for a running one with a conflicting ID.
 pub struct BatchPipeline {
     key: String,
     open_group: Group,
     /// Complete groups that no window has admitted yet, each with the client that sends it.
     queued_groups: VecDeque<(Group, Client)>,
     running_groups: JoinSet<FinishedGroup>,
+    running_count: u64,
+    /// For each chosen request ID in a running group, its first message and its count of requests.
+    running_ids: HashMap<String, (Bytes, usize)>,
+    budget: LeafBudget,
+    /// Holds at most one read of the usable leaves.
+    budget_reads: JoinSet<Option<u64>>,
     /// One per started group, from `first_group_index`; `None` while it runs.
     results: VecDeque<Option<GroupResults>>,
     first_group_index: usize,
@@ -71,6 +83,7 @@ struct FinishedGroup {
     endpoint_index: usize,
     permit: Permit,
     len: usize,
+    request_ids: Vec<String>,
     results: GroupResults,
 }
 
@@ -84,6 +97,10 @@ impl BatchPipeline {
             open_group: Group::default(),
             queued_groups: VecDeque::new(),
             running_groups: JoinSet::new(),
+            running_count: 0,
+            running_ids: HashMap::new(),
+            budget: LeafBudget::default(),
+            budget_reads: JoinSet::new(),
             results: VecDeque::new(),
             first_group_index: 0,
             pending_count: 0,
@@ -94,6 +111,11 @@ impl BatchPipeline {
             link_window: UploadWindow::new(MIN_RUNNING_LEN),
             last_signature_time: LastSignatureTime::default(),
         }
+    }
+
+    /// Runs groups concurrently without reading the key's status, for a caller whose leaves cannot run out.
+    pub fn assume_unlimited_leaves(self) -> Self {
+        Self { budget: LeafBudget::create_unlimited(), ..self }
     }
 
     /// Returns whether the caller should take results before it pushes another request.
@@ -130,12 +152,28 @@ impl BatchPipeline {
         }
     }
 
-    /// Waits for the end of any group, and returns the verified results that are next in order, which
+    /// Waits until a group ends or may start, and returns the verified results that are next in order, which
     /// may be none. Returns `None` if no group is running. A cancelled call loses no result.
     pub async fn take_results(&mut self) -> Option<GroupResults> {
-        let finished = self.running_groups.join_next().await?;
-        let FinishedGroup { group_index, endpoint_index, permit, len, results } =
+        let finished = tokio::select! {
+            biased;
+            Some(read) = self.budget_reads.join_next(), if !self.running_groups.is_empty() => {
+                self.budget.finish_read(read.expect("the read neither panics nor is aborted"));
+                self.start_groups();
+                return Some(Vec::new());
+            }
+            finished = self.running_groups.join_next() => finished?,
+        };
+        let FinishedGroup { group_index, endpoint_index, permit, len, request_ids, results } =
             finished.expect("signing neither panics nor is aborted");
+        self.running_count -= results.len() as u64;
+        for request_id in request_ids {
+            let Entry::Occupied(mut entry) = self.running_ids.entry(request_id) else { continue };
+            entry.get_mut().1 -= 1;
+            if entry.get().1 == 0 {
+                entry.remove();
+            }
+        }
         let (now, is_successful) = (Instant::now(), results.iter().any(Result::is_ok));
         let window = self.endpoint_windows.get_mut(&endpoint_index).expect("it admitted the group");
         match is_successful {
@@ -158,7 +196,8 @@ impl BatchPipeline {
 
     fn start_groups(&mut self) {
         let now = Instant::now();
-        while let Some((group, client)) = self.queued_groups.front() {
+        while self.admit_next_group(now) {
+            let (group, client) = self.queued_groups.front().expect("it was admitted");
             let (count, len) = (group.requests.len(), group.len);
             if !self.link_window.try_start(now, len as u64) {
                 return;
@@ -181,11 +220,43 @@ impl BatchPipeline {
             let (key, last_signature_time) = (self.key.clone(), self.last_signature_time.clone());
             let group_index = self.first_group_index + self.results.len();
             self.results.push_back(None);
+            self.running_count += count as u64;
+            self.budget.record_start(count as u64);
+            let mut request_ids = Vec::new();
+            for (request_id, message) in group.list_chosen_ids() {
+                self.running_ids
+                    .entry(request_id.clone())
+                    .or_insert_with(|| (message.clone(), 0))
+                    .1 += 1;
+                request_ids.push(request_id.clone());
+            }
             self.running_groups.spawn(async move {
                 let results = group.sign(client, &key, &last_signature_time).await;
-                FinishedGroup { group_index, endpoint_index, permit, len, results }
+                FinishedGroup { group_index, endpoint_index, permit, len, request_ids, results }
             });
         }
+    }
+
+    /// Returns whether the first queued group may start, and splits it if only a part may.
+    fn admit_next_group(&mut self, now: Instant) -> bool {
+        let Some((group, client)) = self.queued_groups.front_mut() else { return false };
+        let count = self.budget.count_admitted(group.requests.len() as u64, self.running_count);
+        if self.budget.start_read(now, count == 0, self.running_count) {
+            let (client, key) = (client.clone(), self.key.clone());
+            self.budget_reads
+                .spawn(async move { fetch_usable_leaf_count(&client, &key).await.ok() });
+        }
+        let has_conflict = |(request_id, message): (&String, &Bytes)| {
+            self.running_ids.get(request_id).is_some_and(|(running, _)| running != message)
+        };
+        if count == 0 || group.list_chosen_ids().any(has_conflict) {
+            return false;
+        }
+        if let Some(rest) = group.split_off(count as usize) {
+            let client = client.clone();
+            self.queued_groups.insert(1, (rest, client));
+        }
+        true
     }
 }
 
@@ -194,6 +265,20 @@ fn create_endpoint_window() -> DelayWindow {
 }
 
 impl Group {
+    fn list_chosen_ids(&self) -> impl Iterator<Item = (&String, &Bytes)> {
+        self.requests.iter().filter_map(|it| Some((it.request_id.as_ref()?, &it.message)))
+    }
+
+    /// Keeps the first `count` requests, and returns any others.
+    fn split_off(&mut self, count: usize) -> Option<Self> {
+        (count < self.requests.len()).then(|| {
+            let requests = self.requests.split_off(count);
+            let len = requests.iter().map(|request| request.message.len()).sum();
+            self.len -= len;
+            Self { requests, annotations: self.annotations.split_off(count), len }
+        })
+    }
+
     async fn sign(
         self,
         client: Client,

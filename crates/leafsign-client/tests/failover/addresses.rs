@@ -156,7 +156,8 @@ async fn pipeline_fills_a_window_at_each_address() {
     let signers = NamedSigners::start(3, hang_on_post).await;
     let client = signers.create_client().with_public_key("key", bytes::Bytes::new());
     while client.probe_endpoints().await < 3 {}
-    let (mut pipeline, mut request_count) = (BatchPipeline::new("key", [0]), 0);
+    let (mut pipeline, mut request_count) =
+        (BatchPipeline::new("key", [0]).assume_unlimited_leaves(), 0);
     while !pipeline.is_full() {
         let request = BatchRequest { request_id: None, message: vec![0].into() };
         pipeline.push(&client, request, Default::default());
@@ -176,7 +177,8 @@ async fn pipeline_prefers_the_least_loaded_address() {
     let signers = NamedSigners::start(8, hang_on_post).await;
     let client = signers.create_client().with_public_key("key", bytes::Bytes::new());
     while client.probe_endpoints().await < 8 {}
-    let (mut pipeline, mut signer_indexes) = (BatchPipeline::new("key", [0]), Vec::new());
+    let (mut pipeline, mut signer_indexes) =
+        (BatchPipeline::new("key", [0]).assume_unlimited_leaves(), Vec::new());
     for id in ["first-group", "second-group"] {
         let request = BatchRequest { request_id: Some(id.into()), message: vec![0].into() };
         pipeline.push(&client, request, Default::default());

@@ -60,6 +60,7 @@ mod rolling_upgrade;
 mod sealed_reads;
 mod sectors;
 mod sign_batch;
+mod sign_batch_order;
 mod signer_instances;
 mod signer_pools;
 mod signing;
