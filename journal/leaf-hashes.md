@@ -25,7 +25,7 @@ Only the last was built.
 - If every root matches, the log *releases* the slice. Otherwise the slice goes into the archive, where repairs and backups cover it.
 - A subtree in which every hash is wrong has given no valid signature, so it is released too. Without this rule the benchmarks' stand-in signers, which submit arbitrary hashes, would archive every slice.
 - A replica deletes a tree's file when all its slices are released and it has no unspent leaf.
-- A replica that lacks an unchecked slice fetches it from a peer, and checks it against the committed roots. Until then it computes what a signer asks for.
+- A replica that lacks an unchecked slice fetches it from a peer, and checks it against the committed roots. Until then it [computed what a signer asked for](bug-prebuilt-trees-stop-signing.md).
 - For a released slice without a file, the replica answers with no hashes, and **the signer** computes the subtree. The first plan let the replica do that. A flood of old retries costs 2 ms each at W8, and would have filled the two threads on which every team's leaves are read. Signers already take turns by team at such work.
 
 ## What it costs

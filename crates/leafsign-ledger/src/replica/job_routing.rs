@@ -39,7 +39,7 @@ impl Replica {
             JobOutput::TreeReadFailed(tree_id) => {
                 self.scrub.suspect_damage(self.now.monotonic);
                 self.scrub.record_unreadable_tree(self.now.monotonic, tree_id);
-                self.leaf_reviews.request_fetch();
+                self.fetch_awaited_tree(tree_id, actions);
             }
             JobOutput::TreeLost(tree_id) => {
                 let request = Request::ReportLostTree(tree_id);

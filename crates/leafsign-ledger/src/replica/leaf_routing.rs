@@ -1,7 +1,7 @@
 //! Routes the events of the leaf hashes outside the archive.
 
 use bytes::Bytes;
-use leafsign_protocol::{Priority, Slot};
+use leafsign_protocol::{Priority, Slot, TreeId};
 
 use super::messages::PeerMessage;
 use super::{Action, Replica};
@@ -40,12 +40,28 @@ impl Replica {
                     self.send_to_peer(peer, Priority::Log, message, actions);
                 }
             }
+            LeafOutput::ReviewedTree { missing } => {
+                for peer in self.peers.list_repair_sources(self.now.monotonic) {
+                    for slice in &missing {
+                        let message = PeerMessage::FetchLeafHashes(*slice);
+                        self.send_to_peer(peer, Priority::Log, message, actions);
+                    }
+                }
+            }
             LeafOutput::Read { peer, slice, leaf_hashes } => {
                 let message = PeerMessage::LeafHashes { slice, leaf_hashes };
                 return self.send_to_peer(peer, Priority::Bulk, message, actions);
             }
         }
         self.poll_leaf_hashes(actions);
+    }
+
+    /// Asks every peer for the missing hashes of a tree for which a signer waits. A pass can take half an
+    /// hour to reach that tree.
+    pub(super) fn fetch_awaited_tree(&mut self, tree_id: TreeId, actions: &mut Vec<Action>) {
+        if let Some(task) = self.leaf_reviews.request_fetch(self.now.monotonic, tree_id) {
+            self.start_read(Read::LeafHashes(task.into()), actions);
+        }
     }
 
     pub(super) fn read_leaf_hashes(

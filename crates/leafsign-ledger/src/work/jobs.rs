@@ -331,11 +331,8 @@ mod tests {
     use crate::vault::KeyOrigin;
     use crate::work::{Applier, ApplyOutput, ApplyTask, Read};
 
-    /// Calls `interrupt` between the creation and the run of a job that reads a certificate.
-    fn run_job_after(interrupt: impl FnOnce(&mut Applier)) -> Result<JobOutput, ReplicaError> {
-        let mut fixture = Fixture::new("h5w8/h5w8", 100);
-        fixture.certify_trees(32);
-        fixture.apply_valid([Decision::RaiseVersion { cluster_version: 5 }]);
+    /// Gives the key of `fixture` a seed that the applier can unwrap.
+    fn replace_seed(fixture: &mut Fixture) {
         let (config, mark) = (create_config(), fixture.get_mark());
         let identity =
             &mut triomphe::Arc::make_mut(fixture.state.keys.get_mut(0).unwrap()).identity;
@@ -345,15 +342,58 @@ mod tests {
         let key = config.key_encryption_key.finish_key(&partial_key);
         (identity.id, identity.public_key, identity.wrapped_seed) =
             (key.id, key.public_key, key.wrapped_seed);
+        Arc::make_mut(&mut fixture.state.key_ids).insert(key.id, KEY);
         fixture.state.header.key_fingerprint = None;
+    }
+
+    fn create_applier(fixture: Fixture) -> Applier {
         let (file_system, parts) =
             (Arc::new(MemoryFileSystem::new()), (fixture.state, fixture.archive, 0));
-        let mut applier = Applier::new(&config, file_system, parts, |_| {}).unwrap();
+        Applier::new(&create_config(), file_system, parts, |_| {}).unwrap()
+    }
+
+    fn create_job(applier: &mut Applier, read: Read) -> Job {
         let mut outputs = Vec::new();
-        applier.run_task(ApplyTask::Read(Read::HashCertificates((KEY, 0))), &mut outputs).unwrap();
+        applier.run_task(ApplyTask::Read(read), &mut outputs).unwrap();
         let Some(ApplyOutput::Job(job)) = outputs.pop() else { panic!("the read starts no job") };
+        job
+    }
+
+    /// Calls `interrupt` between the creation and the run of a job that reads a certificate.
+    fn run_job_after(interrupt: impl FnOnce(&mut Applier)) -> Result<JobOutput, ReplicaError> {
+        let mut fixture = Fixture::new("h5w8/h5w8", 100);
+        fixture.certify_trees(32);
+        fixture.apply_valid([Decision::RaiseVersion { cluster_version: 5 }]);
+        replace_seed(&mut fixture);
+        let mut applier = create_applier(fixture);
+        let job = create_job(&mut applier, Read::HashCertificates((KEY, 0)));
         interrupt(&mut applier);
         job.run(&applier.get_context())
+    }
+
+    #[test]
+    fn leaves_the_missing_hashes_of_an_unchecked_slice_to_the_signer() {
+        let mut fixture = Fixture::new("h5w8/h5w8", 100);
+        fixture.apply_valid([Decision::RaiseVersion { cluster_version: 5 }]);
+        replace_seed(&mut fixture);
+        fixture.certify_trees(64);
+        let mut applier = create_applier(fixture);
+        let (context, key_id) = (applier.get_context(), applier.state.get_key(KEY).identity.id);
+        let tree_id = TreeId { key_id, tree_index: 1 };
+        let mut count_sent_bytes = || {
+            let read =
+                Read::Leaves { to: ConnectionId(0), tree_id, subtrees: 0..1, can_compute: true };
+            match create_job(&mut applier, read).run(&context).unwrap() {
+                JobOutput::TreeData { message, .. } => match *message {
+                    ReplicaMessage::Leaves { leaf_hashes, .. } => leaf_hashes.len(),
+                    message => panic!("{message:?}"),
+                },
+                output => panic!("{output:?}"),
+            }
+        };
+        assert_eq!(count_sent_bytes(), 32 * 32);
+        context.leaf_files.remove_tree(tree_id).unwrap();
+        assert_eq!(count_sent_bytes(), 0);
     }
 
     #[test]

@@ -30,6 +30,8 @@ pub enum LeafTask {
     /// Finds the next unchecked slices from `cursor` on that this replica lacks. The first review of a pass
     /// also removes the files of the released trees.
     Review { cursor: (KeyIndex, u32) },
+    /// Finds the unchecked slices of one tree that this replica lacks.
+    ReviewTree(TreeId),
     /// Reads a slice for a peer.
     Read { peer: Slot, slice: SliceId },
     /// Writes a peer's slice, if it has the committed roots.
@@ -40,7 +42,9 @@ impl LeafTask {
     pub fn get_queue_kind(&self) -> JobQueueKind {
         match self {
             Self::Check { .. } => JobQueueKind::Idle,
-            Self::Review { .. } | Self::Read { .. } | Self::Store { .. } => JobQueueKind::Export,
+            Self::Review { .. } | Self::ReviewTree(_) | Self::Read { .. } | Self::Store { .. } => {
+                JobQueueKind::Export
+            }
         }
     }
 
@@ -56,6 +60,7 @@ impl LeafTask {
                     LeafOutput::Checked(checks.collect::<Result<_, ReplicaError>>()?)
                 }
                 Self::Review { cursor } => review_files(&state, context, cursor)?,
+                Self::ReviewTree(tree_id) => review_tree(&state, context, tree_id)?,
                 Self::Read { peer, slice } => {
                     let leaf_hashes = read_file(&state, context, slice)?.unwrap_or_default();
                     LeafOutput::Read { peer, slice, leaf_hashes: leaf_hashes.into() }
@@ -188,6 +193,25 @@ fn review_files(
         }
     }
     Ok(LeafOutput::Reviewed { missing, next_cursor: Some(cursor) })
+}
+
+fn review_tree(
+    state: &LedgerState,
+    context: &JobContext,
+    TreeId { key_id, tree_index }: TreeId,
+) -> Result<LeafOutput, ReplicaError> {
+    let mut missing = Vec::new();
+    let key_index = state.key_ids.get(&key_id).copied();
+    let slices =
+        key_index.and_then(|key_index| state.leaf_hashes.find_unchecked((key_index, tree_index)));
+    for slice in slices.into_iter().flatten() {
+        if (Some(slice.key_index), slice.tree_index) == (key_index, tree_index)
+            && read_file(state, context, slice)?.is_none()
+        {
+            missing.push(slice);
+        }
+    }
+    Ok(LeafOutput::ReviewedTree { missing })
 }
 
 fn read_file(

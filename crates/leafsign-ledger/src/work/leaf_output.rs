@@ -11,6 +11,8 @@ pub enum LeafOutput {
     Checked(Vec<(SliceId, SliceCheck)>),
     /// `next_cursor` is `None` at the end of a pass.
     Reviewed { missing: Vec<SliceId>, next_cursor: Option<(KeyIndex, u32)> },
+    /// A signer waits for the tree of these slices.
+    ReviewedTree { missing: Vec<SliceId> },
     /// `leaf_hashes` is empty if this replica lacks them.
     Read { peer: Slot, slice: SliceId, leaf_hashes: Bytes },
 }

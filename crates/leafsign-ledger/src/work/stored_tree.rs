@@ -269,6 +269,19 @@ impl StoredTree {
         is_valid.then_some(nodes)
     }
 
+    /// Returns `None` if the hashes of `subtrees` are missing or damaged, and computes nothing.
+    pub fn read_stored_leaf_hashes(
+        &self,
+        context: &JobContext,
+        subtrees: Range<u32>,
+    ) -> Result<Option<Vec<u8>>, ReplicaError> {
+        let secret = context.key_encryption_key.derive_signing_tree(&self.key, self.tree_index)?;
+        match self.create_reader(context, &secret).read_leaf_hashes(subtrees) {
+            Err(StorageError::DamagedRecord { .. }) => Ok(None),
+            result => Ok(Some(result?)),
+        }
+    }
+
     /// Returns the stored leaf hashes of `subtrees`, or else the seed's. Fails with `DamagedRecord` if
     /// those of a faulty builder are lost. Returns none if they are released and deleted.
     pub fn read_leaf_hashes(
@@ -398,7 +411,7 @@ impl StoredTree {
 
     /// Returns the leaves from which no valid signature can have come, if `leaf_index` is one.
     /// The range is empty if only other leaves of its subtree are wrong: a correct signer disputes that
-    /// subtree if it gets the hashes of [`Self::compute_leaf_hashes`].
+    /// subtree if it has computed the hashes itself.
     ///
     /// Stored hashes that give the certified root let each correct leaf sign, whatever its
     /// neighbors are. Those leaves must keep their bindings, so only the disputed leaf is judged.

@@ -101,7 +101,8 @@ impl Applier {
         Some(job.report_damage_as(JobOutput::TreeLost(tree_id)).discard_output_if_busy())
     }
 
-    /// Replies without hashes if they are deleted, and the signer `can_compute` them.
+    /// Replies without hashes if this replica lacks them, and the signer `can_compute` them. The signers
+    /// have the cores for that, whereas every key's reads share the threads of this queue.
     pub(super) fn read_leaves(
         &self,
         to: ConnectionId,
@@ -111,9 +112,14 @@ impl Applier {
     ) -> Option<Job> {
         let job = self.create_tree_job(JobQueueKind::Tree, tree_id, move |tree, context| {
             let first_subtree = subtrees.start;
-            let leaf_hashes = match tree.read_leaf_hashes(context, subtrees)? {
-                hashes if can_compute || !hashes.is_empty() => hashes.into(),
-                _ => tree.compute_subtree(context, first_subtree)?.into(),
+            let leaf_hashes = match can_compute {
+                true => tree.read_stored_leaf_hashes(context, subtrees)?.unwrap_or_default().into(),
+                false => match tree.read_leaf_hashes(context, subtrees)? {
+                    hashes if hashes.is_empty() => {
+                        tree.compute_subtree(context, first_subtree)?.into()
+                    }
+                    hashes => hashes.into(),
+                },
             };
             let message = Box::new(ReplicaMessage::Leaves { tree_id, first_subtree, leaf_hashes });
             Ok(JobOutput::TreeData { to, message })

@@ -1,8 +1,9 @@
 //! Paces the reviews of this replica's files of leaf hashes, and its fetches of the missing ones.
 
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::time::Duration;
 
-use leafsign_protocol::Slot;
+use leafsign_protocol::{Slot, TreeId};
 
 use crate::state::{KeyIndex, SliceId};
 use crate::work::LeafTask;
@@ -30,6 +31,8 @@ pub struct LeafReviews {
     /// Whether the current pass asks the peers.
     is_fetching: bool,
     next_fetch_at: Duration,
+    /// The trees that were reviewed for a waiting signer, with the end of the wait for the peers.
+    awaited_trees: BTreeMap<TreeId, Duration>,
 }
 
 impl LeafReviews {
@@ -86,9 +89,14 @@ impl LeafReviews {
         self.awaited.0.retain(|it| *it != slice);
     }
 
-    /// Makes the next pass ask the peers, since a signer waits for a tree.
-    pub fn request_fetch(&mut self) {
+    /// Makes the next pass ask the peers, since a signer waits for `tree_id`. Returns the review of that
+    /// tree, unless the peers may still answer for the previous one.
+    pub fn request_fetch(&mut self, now: Duration, tree_id: TreeId) -> Option<LeafTask> {
         (self.next_fetch_at, self.pass_start.1) = (Duration::ZERO, 0);
+        self.awaited_trees.retain(|_, deadline| now < *deadline);
+        let Entry::Vacant(entry) = self.awaited_trees.entry(tree_id) else { return None };
+        entry.insert(now + FETCH_TIMEOUT);
+        Some(LeafTask::ReviewTree(tree_id))
     }
 }
 

@@ -114,6 +114,18 @@ fn empty_replica_fetches_the_hashes_that_are_not_checked_yet() {
     });
 }
 
+/// The signer computes another subtree than the summary has, and its home must get the peers' hashes.
+#[test]
+fn signs_with_a_faulty_tree_whose_files_only_the_home_has_lost() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        build_unchecked_faulty_trees(world)?;
+        (0..TREE_LEN - 1).try_for_each(|_| sign(world, KEY))?;
+        world.remove_leaf_files(&[Slot(0)]).unwrap();
+        assert_eq!(count_skipped_leaves(world)?, 0);
+        Ok(())
+    });
+}
+
 #[test]
 fn skips_a_faulty_tree_whose_files_are_lost_before_its_check() {
     assert_passes(&create_checkpointing_settings(), |world| {

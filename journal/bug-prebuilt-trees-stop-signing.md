@@ -1,0 +1,25 @@
+# Trees built in advance stopped all signing after a restore
+
+**Found by** a model-made test at the peak load, on emulated regions, on release 0.5.0 (LIMIT-1).
+
+**How it showed.** After a restore from a backup, or after each disk had been replaced in turn, 9,000 requests a second fell to almost none within a second. The collapse outlasted the load, and stopped other keys too.
+
+**Cause.** A backup and a catch-up have no [files of leaf hashes](leaf-hashes.md). For a missing unchecked slice the replica computed the hashes itself, for each fetch, on the two threads that serve all reads of trees. A fetch took 34 ms, a signer repeats it after about 30 ms, and the replica computed each repetition, also after its deadline.
+The design had rejected exactly this for released slices, and kept it for unchecked ones as a rare case. Trees built in advance made it the ordinary one.
+
+**Options.**
+
+| option | why not |
+|---|---|
+| A queue of its own on the replica, with merged fetches and deadlines | It ends the collapse, but the load still needs a replica's cores, and those do not grow with the signers. |
+| Count such trees as unbuilt | It needs a new decision, and a second build that keeps the committed roots and the certificate. |
+| **Answer without hashes, as for a released slice** | The signers compute 32 leaves per 32 signatures, in turns by team, and compare them with the summary. |
+
+**Fix.** A replica computes nothing for a signer that can, whether a file is missing or a record is damaged.
+That changes the path of a wrongly built slice whose file only the signer's home lacks. The signer used to get no reply, and ask another replica. Now it computes another subtree than the summary has, and disputes it. The home cannot judge that without the file, and its background pass can take half an hour to reach the tree. So it now asks every peer for that one tree at once.
+
+**Cost.** A signature in such a tree costs its signer one more leaf computation, as if the tree had not been built in advance.
+
+**What remains.** `cluster status --wait` does not wait for these files, so replacing every disk in quick succession still loses them. That costs the work that was done in advance, and the retries of a wrongly built slice that was not checked yet. For signers of release 0.4.0 the replica still computes.
+
+**Tests.** `leaves_the_missing_hashes_of_an_unchecked_slice_to_the_signer`, and the simulator's `signs_with_a_faulty_tree_whose_files_only_the_home_has_lost`.
