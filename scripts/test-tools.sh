@@ -11,7 +11,7 @@ export PATH=$PWD/.venv/bin:$tools/conda/bin:$tools/java/bin:$database_tools/post
 
 install_test_tools() {
     local program
-    for program in cargo cc curl ip micromamba mkfs.ext4 openssl python3 unshare xz; do
+    for program in cargo cc curl ip jq micromamba mkfs.ext4 openssl python3 unshare xz; do
         command -v $program >/dev/null ||
             { echo "the tests need $program; see docs/internals/testing.md" >&2 && return 1; }
     done

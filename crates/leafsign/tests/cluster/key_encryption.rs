@@ -144,6 +144,45 @@ fn rotates_a_key_from_vault_while_signing_and_outlasts_an_outage_of_vault() {
 }
 
 #[test]
+fn manual_never_replaces_a_secret_in_vault() {
+    let vault = Vault::start();
+    let run_script = |script: &str| {
+        let script = format!("{}leafsign() {{ echo rotated; }}\n{script}", vault.exports);
+        String::from_utf8(Command::new("sh").args(["-c", &script]).output().unwrap().stdout)
+            .unwrap()
+    };
+    let create_secret = find_block("Keeping the secret in a KMS", "sh");
+    let (rotate, get_secret) =
+        (find_block("With a KMS", "sh"), "vault kv get -field=keys secret/leafsign");
+    let forbid_reads = r#"echo 'path "secret/*" { capabilities = ["create", "update"] }' | vault policy write blind -
+        export VAULT_TOKEN=$(vault token create -policy=blind -field=token)"#;
+    // Another operator appends a key between the read and the write.
+    let interleave = r#"openssl() { vault kv get -field=keys secret/leafsign | vault kv put secret/leafsign keys=- >&2; echo 00; }"#;
+    for kv_version in [2, 1] {
+        run_script(
+            &format!(
+                "vault secrets disable secret; vault secrets enable -path=secret kv-v{kv_version}"
+            )
+            .replace("kv-v1", "kv"),
+        );
+        let secret = wait_until("Vault stores the secret", || {
+            run_script(create_secret);
+            Some(run_script(get_secret)).filter(|secret| secret.trim().len() == 64)
+        });
+        let mut scripts = vec![create_secret.to_owned()];
+        scripts.extend([create_secret, rotate].map(|block| format!("{forbid_reads}\n{block}")));
+        scripts.extend((kv_version == 2).then(|| format!("{interleave}\n{rotate}")));
+        for script in scripts {
+            assert!(!run_script(&script).contains("rotated"), "{script}");
+            assert_eq!(run_script(get_secret), secret, "{script}");
+        }
+        assert!(run_script(rotate).contains("rotated"));
+        let keys = Vec::from_iter(run_script(get_secret).split_whitespace().map(String::from));
+        assert!(keys.len() == 2 && keys[0] == secret.trim(), "{keys:?}");
+    }
+}
+
+#[test]
 fn rotates_a_key_in_files_and_again_after_the_restore_of_an_older_backup() {
     let mut recorded = RecordedCluster::start();
     let old_seeds = read_wrapped_seeds(&recorded, "backup");
