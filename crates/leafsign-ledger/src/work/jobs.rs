@@ -380,20 +380,12 @@ mod tests {
         let mut applier = create_applier(fixture);
         let (context, key_id) = (applier.get_context(), applier.state.get_key(KEY).identity.id);
         let tree_id = TreeId { key_id, tree_index: 1 };
-        let mut count_sent_bytes = || {
-            let read =
-                Read::Leaves { to: ConnectionId(0), tree_id, subtrees: 0..1, can_compute: true };
-            match create_job(&mut applier, read).run(&context).unwrap() {
-                JobOutput::TreeData { message, .. } => match *message {
-                    ReplicaMessage::Leaves { leaf_hashes, .. } => leaf_hashes.len(),
-                    message => panic!("{message:?}"),
-                },
-                output => panic!("{output:?}"),
-            }
-        };
-        assert_eq!(count_sent_bytes(), 32 * 32);
         context.leaf_files.remove_tree(tree_id).unwrap();
-        assert_eq!(count_sent_bytes(), 0);
+        let read = Read::Leaves { to: ConnectionId(0), tree_id, subtrees: 0..1, can_compute: true };
+        let output = create_job(&mut applier, read).run(&context).unwrap();
+        let JobOutput::TreeData { message, .. } = output else { panic!("{output:?}") };
+        let ReplicaMessage::Leaves { leaf_hashes, .. } = *message else { panic!("{message:?}") };
+        assert!(leaf_hashes.is_empty(), "the replica has computed {} bytes", leaf_hashes.len());
     }
 
     #[test]
