@@ -22,6 +22,7 @@ mod certificates;
 mod commands;
 mod commands_admin;
 mod commands_files;
+mod commands_known_issues;
 mod commands_limits;
 mod delayed_calls;
 mod deploy_files;

@@ -1,0 +1,121 @@
+//! Known issues of the token rotation and of the batch pipeline.
+
+use std::time::{Duration, Instant};
+
+use http::Method;
+use leafsign_client::{BatchPipeline, BatchRequest, Client, GroupResults};
+use leafsign_protocol::http::Problem;
+use leafsign_protocol::{Attributes, ErrorCode};
+use serde_json::{Value, json};
+
+use crate::mock::{Action, MockSigners};
+use crate::{create_client, reply_with_json};
+
+/// The requests in one call of the pipeline.
+const GROUP_REQUEST_COUNT: usize = 250;
+
+/// The pinned key saves its request. No reply verifies against it.
+fn create_pinned_client(mocks: &MockSigners) -> Client {
+    create_client(mocks).with_public_key("key", vec![0; 60].into())
+}
+
+fn push_message(pipeline: &mut BatchPipeline, client: &Client, message_len: usize) {
+    let request = BatchRequest { request_id: None, message: vec![0; message_len].into() };
+    pipeline.push(client, request, Attributes::default());
+}
+
+async fn collect_results(mut pipeline: BatchPipeline, client: &Client) -> GroupResults {
+    pipeline.flush(client);
+    let mut results = Vec::new();
+    while let Some(next_results) = pipeline.take_results().await {
+        results.extend(next_results);
+    }
+    results
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the error lacks the new token")]
+async fn known_issue_reports_the_new_token_after_a_rotation_with_an_unknown_outcome() {
+    let mut mocks = MockSigners::start(1, |request| match request.path.as_str() {
+        "/v1/time" => reply_with_json(json!({ "time_ms": 1234 })),
+        _ => Action::Refuse(ErrorCode::Unavailable),
+    })
+    .await;
+    mocks.config.timeout_ms = 3000;
+    let error = create_client(&mocks).rotate_own_token().await.err().unwrap();
+    let body: Value = serde_json::from_slice(&mocks.get_posts()[0].body).unwrap();
+    let secret = body["secret"].as_str().unwrap();
+    assert!(error.to_string().contains(secret), "known issue: the error lacks the new token");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: too many calls start on a link of unknown rate")]
+async fn known_issue_starts_only_the_calls_that_a_slow_link_can_carry() {
+    /// 1 Mbit/s gives this many replies the signers' minimum rate of 16 KiB/s.
+    const MAX_CALL_COUNT: usize = 7;
+    const SIGNER_COUNT: usize = 12;
+    let mocks = MockSigners::start(SIGNER_COUNT, |_| Action::Hang).await;
+    let client = create_pinned_client(&mocks);
+    let (mut pipeline, mut request_count) = (BatchPipeline::new("key", 0..SIGNER_COUNT), 0);
+    while !pipeline.is_full() {
+        push_message(&mut pipeline, &client, 10);
+        request_count += 1;
+    }
+    // One more group may be queued.
+    assert!(
+        request_count <= (MAX_CALL_COUNT + 1) * GROUP_REQUEST_COUNT,
+        "known issue: too many calls start on a link of unknown rate: {request_count} requests"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the long message has timed out")]
+async fn known_issue_retries_a_long_message_while_the_rate_limit_admits_others() {
+    const SHORT_MESSAGE_COUNT: usize = 8;
+    // The limit admits one short message per call, and the long one only after `timeout_ms`.
+    let admitted_at = Instant::now() + Duration::from_secs(6);
+    let mut mocks = MockSigners::start(1, move |request| {
+        let signature = json!({ "signature": "", "leaf_index": 0, "replayed": false });
+        if request.path.ends_with("/sign") {
+            return match request.time < admitted_at {
+                true => Action::Refuse(ErrorCode::RateLimited),
+                false => reply_with_json(signature),
+            };
+        }
+        let body: Value = serde_json::from_slice(&request.body).unwrap();
+        let refusal = json!({ "error": Problem::new(ErrorCode::RateLimited, "rate_limit") });
+        let mut results = vec![refusal; body["requests"].as_array().unwrap().len()];
+        results[0] = signature;
+        reply_with_json(json!({ "results": results }))
+    })
+    .await;
+    mocks.config.timeout_ms = 3000;
+    let (client, mut pipeline) = (create_pinned_client(&mocks), BatchPipeline::new("key", [0]));
+    push_message(&mut pipeline, &client, 600_000);
+    (0..SHORT_MESSAGE_COUNT).for_each(|_| push_message(&mut pipeline, &client, 10));
+    let results = collect_results(pipeline, &client).await;
+    let codes = Vec::from_iter(results.iter().map(|it| it.as_ref().unwrap_err().get_code()));
+    assert_eq!(codes[1..], [None; SHORT_MESSAGE_COUNT]);
+    assert_eq!(codes[0], None, "known issue: the long message has timed out");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a call has left the selected region")]
+async fn known_issue_fails_over_within_the_selected_region() {
+    let mut mocks =
+        MockSigners::start(3, |request| match (request.signer_index, &request.method) {
+            (2, _) => Action::ResetStream,
+            (_, &Method::POST) => Action::Refuse(ErrorCode::KeyFrozen),
+            _ => Action::ReplyEmpty(200),
+        })
+        .await;
+    mocks.add_region("west", 0..1);
+    mocks.add_region("east", 1..3);
+    let (client, mut pipeline) = (create_pinned_client(&mocks), BatchPipeline::new("key", 1..3));
+    (0..4 * GROUP_REQUEST_COUNT).for_each(|_| push_message(&mut pipeline, &client, 10));
+    assert_eq!(collect_results(pipeline, &client).await.len(), 4 * GROUP_REQUEST_COUNT);
+    assert!(
+        mocks.get_posts().iter().all(|post| post.signer_index != 0),
+        "known issue: a call has left the selected region"
+    );
+}

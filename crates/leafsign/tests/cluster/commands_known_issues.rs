@@ -1,0 +1,130 @@
+//! Known issues of the client's commands, and of the Python package.
+
+use leafsign_testkit::cluster::{Node, get_previous_binary, wait_until};
+
+use crate::signing_fixture::Fixture;
+
+#[test]
+#[should_panic(expected = "known issue: the caller has no valid token")]
+fn known_issue_keeps_a_token_if_the_rotation_cannot_write_its_output() {
+    let fixture = Fixture::start("h5w4");
+    fixture.run_shell("leafsign team create boot; leafsign token create boot > token");
+    let command = "LEAFSIGN_TOKEN=$(cat token) leafsign token";
+    let error = fixture.find_error(&format!("{command} rotate > /dev/full")).unwrap();
+    assert!(error.contains("No space left"), "{error}");
+    assert!(
+        error.contains("leafsign_") || fixture.is_successful(&format!("{command} status")),
+        "known issue: the caller has no valid token"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an empty export is valid")]
+fn known_issue_refuses_an_empty_file_among_continued_exports() {
+    let fixture = Fixture::start("h5w4");
+    let command = "leafsign audit verify january february";
+    fixture.run_shell(&format!(
+        "for name in january february; do
+            leafsign team create $name; leafsign audit export --cursor-file cursor --output $name
+        done; {command}"
+    ));
+    fixture.write_file("february", "");
+    assert!(!fixture.is_successful(command), "known issue: an empty export is valid");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the search misses the certificate")]
+fn known_issue_finds_the_audit_record_of_a_certificate() {
+    let fixture = Fixture::start("h5w4");
+    fixture.run_json("certificate self-sign --key key --subject CN=Root --output root.pem");
+    let records = &fixture.run_json("audit search --key key --leaf 0")["records"];
+    assert_eq!(records.as_array().unwrap().len(), 1);
+    assert_eq!(
+        &fixture.run_json("audit search --file root.pem")["records"],
+        records,
+        "known issue: the search misses the certificate"
+    );
+}
+
+#[test]
+#[ignore = "needs the binary of release 0.4.0"]
+#[should_panic(expected = "known issue: the previous release cannot revoke the token")]
+fn known_issue_previous_release_revokes_a_token_beside_a_maintainer() {
+    let fixture = Fixture::start("h5w4");
+    let command = format!("{:?} token revoke - < token", get_previous_binary());
+    fixture.run_shell(&format!(
+        "leafsign team create boot; leafsign token create boot > token; {command}
+        leafsign token create boot > token; leafsign token create boot --role maintainer"
+    ));
+    let error = fixture.find_error(&command);
+    assert_eq!(error, None, "known issue: the previous release cannot revoke the token");
+}
+
+#[test]
+#[ignore = "needs the binary of release 0.4.0"]
+#[should_panic(expected = "known issue: the previous release ignores the profile")]
+fn known_issue_previous_release_signs_no_unhashed_file_for_nxp_ahab() {
+    let fixture = Fixture::start("h5w4");
+    fixture.run_shell(
+        "leafsign key create srk --profile nxp-ahab --params h5w8
+        leafsign key public srk --output srk.pub; echo a > a",
+    );
+    let command = format!("{:?} sign --key srk --public-key srk.pub a", get_previous_binary());
+    assert!(
+        !fixture.is_successful(&command)
+            || fixture.is_successful("leafsign verify --public-key srk.pub --prehash sha256 a"),
+        "known issue: the previous release ignores the profile"
+    );
+}
+
+#[test]
+#[ignore = "needs LEAFSIGN_PACKAGE_ENVIRONMENT, which scripts/test-python-package creates"]
+#[should_panic(expected = "known issue: Python cannot read the public key")]
+fn known_issue_python_package_reads_a_public_key_of_a_sealed_ledger() {
+    let environment = std::env::var("LEAFSIGN_PACKAGE_ENVIRONMENT").unwrap();
+    let fixture = Fixture::start("h5w4");
+    let command = format!(
+        "{environment:?}/bin/python -c 'import leafsign; leafsign.Client.from_config().get_public_key(\"key\")'"
+    );
+    fixture.run_shell(&format!("{command}; leafsign team create boot"));
+    fixture.cluster.list_nodes().for_each(Node::kill);
+    fixture.cluster.list_nodes().for_each(Node::start);
+    wait_until("the sealed ledger serves the public key", || {
+        fixture.is_successful("leafsign key public key --format pem").then_some(())
+    });
+    let error = fixture.find_error(&command);
+    assert_eq!(error, None, "known issue: Python cannot read the public key");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the interrupted export cannot be repeated")]
+fn known_issue_repeats_an_export_that_has_not_saved_its_cursor() {
+    let fixture = Fixture::start("h5w4");
+    let command = "leafsign audit export --cursor-file cursor --output";
+    // A kill between the renames of the export and of the cursor file leaves these files.
+    fixture.run_shell(&format!(
+        "{command} january; leafsign team create boot
+        cp cursor old-cursor; {command} february; mv old-cursor cursor"
+    ));
+    let error = fixture.find_error(&format!("{command} february"));
+    fixture.run_shell(&format!("{command} march"));
+    assert!(
+        fixture.is_successful("leafsign audit verify january february march"),
+        "known issue: the interrupted export cannot be repeated: {error:?}"
+    );
+}
+
+#[test]
+#[ignore = "needs the binary of release 0.4.0"]
+#[should_panic(expected = "known issue: the status denies the required approvals")]
+fn known_issue_previous_release_signer_hides_no_required_approvals() {
+    let mut fixture = Fixture::start("h5w4");
+    fixture.run_json("key update key --require-approvals 2");
+    fixture.cluster.set_binary(&get_previous_binary());
+    fixture.cluster.signers.iter().for_each(Node::restart);
+    assert_ne!(
+        fixture.run_json("key status key")["required_approvals"],
+        0,
+        "known issue: the status denies the required approvals"
+    );
+}

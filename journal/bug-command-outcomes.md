@@ -1,0 +1,51 @@
+# Six commands report a wrong outcome, or wait without need
+
+**Found by** a model-made test of the command and the Python package, on real processes of release 0.5.0. **Open.** Each showed in 3 of 3 runs, and not in one run of its control.
+
+## `sign --wait` ignores another approval of its files
+
+Request an approval of `a`, `b` and `c`. Start `sign --wait a b`, which requests a second one, and approve the first. The job still waits after 20 s, although a second `sign` succeeds. Control: the first approval has only `a` and `b`.
+
+`wait_for_approval` (`crates/leafsign-cli/src/sign_approvals.rs`) polls only its own ID. It should also look for approvals that cover its digests.
+
+**Test.** `known_issue_stops_waiting_once_another_approval_covers_the_files`
+
+## `audit verify` accepts an empty export
+
+Make two continued exports, truncate the second to 0 bytes, and verify both. The result is `valid`. Control: the second keeps its first line.
+
+`verify_files` (`crates/leafsign-cli/src/commands/audit.rs`) concatenates the files. It should require a head at the end of each.
+
+**Test.** `known_issue_refuses_an_empty_file_among_continued_exports`
+
+## A killed export overlaps the next one
+
+Kill a continued `audit export` at the rename of its cursor file, with `strace -f -P CURSOR -e inject=rename,renameat,renameat2:signal=KILL`. The rerun demands a new name. That file repeats the records, so `audit verify` of all files fails. Control: no kill.
+
+`continue_export`, in the same file, refuses every existing output. It should adopt one that verifies as the cursor's continuation, and save its position.
+
+**Test.** `known_issue_repeats_an_export_that_has_not_saved_its_cursor`
+
+## `audit search` misses certificates
+
+After `certificate self-sign --output root.pem`, `audit search --file root.pem` prints `no record matches`, and `--signature root.pem` fails. Control: a file of `sign`.
+
+`SearchedFile` and `find_signed_leaf` (`crates/leafsign-cli/src/audit_search.rs`) should use the signed part and the signature of a file that is exactly one certificate or request. `approval approve` shares `SearchedFile`, so a file that only quotes a certificate must not match.
+
+**Test.** `known_issue_finds_the_audit_record_of_a_certificate`
+
+## Deleting one's own login rule fails
+
+An admin logs in by a rule, and runs `login-rule delete` on it. The first attempt deletes the rule, but the command exits with 1 after 20 s, with an unknown outcome. Control: another rule.
+
+`shows_state` (`crates/leafsign-ledger/src/replica/requests/matching.rs`) hides the reply from the ended token, although it has no state. It should exempt `DeleteLoginRule`, and `delete_login_rule` in the client should accept 401 for the list that follows.
+
+**Test.** `known_issue_reports_the_deletion_of_the_caller_s_own_login_rule`
+
+## Python reads no public key of a sealed ledger
+
+Restart all nodes. `key public` works, but `Client.get_public_key` fails with `ledger_sealed`. Control: no restart.
+
+`get_public_key` (`clients/python/src/client.rs`) reads the key's status. It should call `fetch_public_key`.
+
+**Test.** `known_issue_python_package_reads_a_public_key_of_a_sealed_ledger`
