@@ -1,6 +1,7 @@
 //! The archive in running replicas: its scrub and repair, its filters, and audit searches.
 
 mod ageing;
+mod backup_issues;
 mod contexts;
 mod leaf_hashes;
 mod lost_records;

@@ -53,6 +53,7 @@ mod recovery_rollbacks;
 mod recovery_stores;
 mod refusal_log;
 mod repeated_random;
+mod restore_issues;
 mod restores_slow;
 mod revocations;
 mod roles;

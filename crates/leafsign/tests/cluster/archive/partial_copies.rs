@@ -8,7 +8,7 @@ use super::*;
 
 /// Returns a ledger with `years` of synthetic history after the returned signatures. A replica fetches
 /// almost none of it in the background.
-fn start_aged_ledger(years: f64) -> (Fixture, Vec<Signature>) {
+pub fn start_aged_ledger(years: f64) -> (Fixture, Vec<Signature>) {
     let settings =
         "max_catch_up_len = 0\nmax_history_rate = 1\ntiming.checkpoint_interval_ms = 500";
     let builder = create_builder().ledger_toml(settings);

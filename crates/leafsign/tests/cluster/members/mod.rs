@@ -1,5 +1,6 @@
 //! `cluster apply` on real processes.
 
+mod deployment_issues;
 mod fixture;
 mod removed;
 
