@@ -9,6 +9,7 @@ mod divergence;
 mod entry_hashes;
 mod failover;
 mod generations;
+mod ignored_leader;
 mod interrupted_moves;
 mod kept_entries;
 mod key_import;

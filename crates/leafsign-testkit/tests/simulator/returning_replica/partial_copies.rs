@@ -1,5 +1,7 @@
 //! An empty replica votes before the old history has arrived, and never takes a missing part for absent.
 
+mod standby;
+
 use leafsign_protocol::Slot;
 use leafsign_protocol::mutants::Mutant;
 use leafsign_protocol::operator::{OperatorRequest, ReplicaStatus, Role};

@@ -1,10 +1,12 @@
 //! People, approvals and retirement.
 
 mod cached_logins;
+mod ceilings;
 mod fixture;
 mod known_issues;
 mod people;
 mod provider;
+mod resent_logins;
 mod retirement;
 
 use leafsign_testkit::cluster::{Process, wait_until};

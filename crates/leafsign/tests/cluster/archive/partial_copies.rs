@@ -1,5 +1,7 @@
 //! Real replicas that take part before the old history has arrived.
 
+mod tolerance;
+
 use leafsign_client::Signature;
 use leafsign_testkit::ageing::{AgeOptions, age_cluster};
 use leafsign_testkit::s3::S3Server;

@@ -1,0 +1,20 @@
+# An election fails the requests of evicted logins
+
+Open. A model-made test of logins under lasting faults found it on release 0.5.0, with separate processes. An election should only delay a request, and an evicted login should work by its ticket.
+
+1. Set `login_table_len = 60`, and log in 150 times.
+2. Pause the leader.
+3. Sign once with each of the first 20 tokens, at the same time.
+
+In three runs, 39 of 60 requests got 503: "the outcome is unknown: the request was resent to the ledger, and one copy was refused (the bearer token is unknown, expired or revoked)". With only 20 logins, all 60 were signed.
+Every retry was signed, so a client that retries sees only a delay.
+
+## Cause
+
+`sign_with_ticket` in the signer's `http/extract/tickets.rs` presents the ticket only after `Unauthenticated`. For a request that it has resent, `refuse_sign_request` in `core/submissions/outcomes.rs` turns that refusal into a 503 first.
+
+## Proposed fix
+
+Keep the refusal beside the 503, so that `sign_with_ticket` resumes the login and submits the same request ID again. If that fails, the answer must remain the 503, since an earlier copy may have bound.
+
+The test is `known_issue_resent_request_of_an_evicted_login_is_signed`.
