@@ -7,6 +7,7 @@
 //! | [`storage`] | file formats | [`storage::FileSystem`] |
 //! | [`reservations`] | the heads and the store records in the reservation stores | none |
 //! | [`consensus`] | Raft | none |
+//! | [`layout_change`] | checks and orders the steps of a change of the replicas and stores | none |
 //! | [`state`] | checks and records decisions: keys, leases, sessions, teams, bindings | the archive |
 //! | `migration` | converts, fences and voids what earlier releases wrote | the archive |
 //! | `vault` | every use of a master seed | none |
@@ -23,6 +24,7 @@ pub mod consensus;
 pub mod disk;
 mod driver;
 mod error;
+pub mod layout_change;
 mod migration;
 mod quorum;
 pub mod replica;

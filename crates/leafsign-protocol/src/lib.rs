@@ -42,7 +42,7 @@ pub use expected_key::ExpectedKey;
 pub use ids::*;
 pub use profile::DeviceProfile;
 pub use refusal::{ErrorCode, MIN_SECRET_DIGIT_COUNT, Refusal, redact_secrets};
-pub use replica_change::{MembershipStatus, ReplicaChange};
+pub use replica_change::{ChangeTarget, MembershipStatus, MoveStatus, ReplicaChange};
 pub use request_id::RequestId;
 pub use secret::derive_secret;
 pub use sectors::{MAX_GENERATION, Sectors};

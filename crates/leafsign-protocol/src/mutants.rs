@@ -104,6 +104,8 @@ pub enum Mutant {
     CommitsByIndex,
     /// A joint membership needs only a majority of its new voters.
     IgnoresOldVoterSet,
+    /// C4: a step of a change may give one replica, store or region most heads.
+    AllowsMajorityInOneDomain,
     /// A ceiling rises past the end of its generation's sector.
     RaisesPastSector,
     /// A new generation skips only to the known ceilings, not to its sector.

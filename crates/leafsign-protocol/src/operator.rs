@@ -111,8 +111,8 @@ pub enum OperatorRequest {
         ranges: Vec<std::ops::Range<u64>>,
     },
     /// Answered with `Done` once the log holds the change, which the leaders then carry out. From cluster
-    /// version 5 on.
-    ChangeReplicas(crate::ReplicaChange),
+    /// version 5 on. The leader learns the target from cluster version 6 on.
+    ChangeReplicas(crate::ReplicaChange, Appended<Option<crate::ChangeTarget>>),
     /// Makes the node read its key-encryption keys again; answered with `Done` by the node itself.
     ReloadKeyEncryptionKey,
     /// An encoded `leafsign_storage::HistoryRequest`; answered with `Chunk`. From cluster version 5 on.
@@ -487,6 +487,9 @@ pub struct ReplicaStatus {
     /// `None` from wire version 5.
     #[serde(default)]
     pub key_encryption: Appended<Option<KeyEncryptionStatus>>,
+    /// `None` from wire version 6.
+    #[serde(default)]
+    pub pending_move: Appended<Option<crate::MoveStatus>>,
 }
 
 /// A replica's copy of a peer's archive.

@@ -19,6 +19,26 @@ pub enum ReplicaChange {
     Remove {
         slot: Slot,
     },
+    /// Ends a change that still waits, and a removal whose replica still votes. From cluster version 6 on.
+    Cancel,
+}
+
+/// The layout to which a sequence of [`ReplicaChange`]s leads. Both lists are by slot.
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+pub struct ChangeTarget {
+    /// Empty for a slot that it lacks.
+    pub head_urls: Vec<String>,
+    /// Also of the replicas that leave. Empty for an unknown one.
+    pub regions: Vec<String>,
+}
+
+/// An unfinished move of the stores, in one replica's applied state.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct MoveStatus {
+    /// By slot, the store of each head in the destination.
+    pub head_urls: Vec<String>,
+    /// False until the records have moved.
+    pub may_transfer_heads: bool,
 }
 
 /// What one replica knows of the cluster's replicas.

@@ -159,13 +159,15 @@ impl Operator {
     }
 
     /// Returns the addresses by slot, like a configuration's `ledgers`, once a replica has reported them.
+    /// They end with the log's last slot: the files can have later ones, of additions that were given up.
     pub async fn list_addresses(&self) -> anyhow::Result<Vec<String>> {
         self.call_cluster(|| OperatorRequest::GetStatus).await?;
-        let slots =
-            self.get_statuses().await.into_iter().flatten().filter_map(|it| it.membership.0);
-        let end = slots
-            .map(|it| it.replicas.slots.get_end())
-            .fold(self.configured_addresses.len(), usize::max);
+        self.get_statuses().await;
+        let replicas = self.replicas.lock().clone();
+        let end = match replicas.is_logged() {
+            true => replicas.slots.get_end(),
+            false => self.configured_addresses.len(),
+        };
         let addresses = (0..end).map(|index| self.find_address(Slot(index as u8)));
         Ok(addresses.map(|address| address.unwrap_or_else(|| REMOVED_ADDRESS.into())).collect())
     }

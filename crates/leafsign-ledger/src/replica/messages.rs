@@ -158,6 +158,14 @@ pub enum Request {
         change: leafsign_protocol::ReplicaChange,
         certificate: OperatorId,
     },
+    /// Replaces `ChangeReplicas` from cluster version 6 on.
+    ChangeReplicasToward {
+        change: leafsign_protocol::ReplicaChange,
+        target: Option<leafsign_protocol::ChangeTarget>,
+        /// As in `ChangeStores`.
+        answered_count: u64,
+        certificate: OperatorId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -398,6 +406,7 @@ impl Request {
             Self::ChangeAdminTokens { certificate, .. }
             | Self::AcceptLostRecords { certificate, .. }
             | Self::ChangeReplicas { certificate, .. }
+            | Self::ChangeReplicasToward { certificate, .. }
             | Self::RetireStore { certificate, .. }
             | Self::DeclareStoreDestroyed { certificate, .. }
             | Self::ChangeStores { certificate, .. } => Some(certificate.clone()),

@@ -5,7 +5,9 @@ use leafsign_protocol::operator::{
     OperatorReply, OperatorReplyFrame, OperatorRequest,
 };
 use leafsign_protocol::signer::Readiness;
-use leafsign_protocol::{Address, Appended, Epoch, Mark, Priority, RELEASE, decode, encode};
+use leafsign_protocol::{
+    Address, Appended, Epoch, Mark, Priority, RELEASE, ReplicaChange, decode, encode,
+};
 
 use super::awaited_epoch::AwaitedEpoch;
 use super::leader::{REMOVED_STORES_LOST, REVOKED_CERTIFICATE, UNFINISHED_UPGRADE};
@@ -184,13 +186,26 @@ impl Replica {
             OperatorRequest::AcceptLostRecords { ranges } => (is_ready
                 && self.summary.header.has_version_5())
             .then_some(Request::AcceptLostRecords { ranges, certificate }),
-            OperatorRequest::ChangeReplicas(_)
+            OperatorRequest::ChangeReplicas(..)
                 if self.is_committing() && self.summary.header.cluster_version == 4 =>
             {
                 let cause = "the replicas can change only from cluster version 5 on; finish the upgrade first";
                 return Err(cause.into());
             }
-            OperatorRequest::ChangeReplicas(change) => {
+            OperatorRequest::ChangeReplicas(change, Appended(target))
+                if self.summary.header.has_version_6() =>
+            {
+                let answered_count = self.summary.store_commands.answered_count;
+                is_ready.then_some(Request::ChangeReplicasToward {
+                    change,
+                    target,
+                    answered_count,
+                    certificate,
+                })
+            }
+            // An earlier leader cannot decode it.
+            OperatorRequest::ChangeReplicas(ReplicaChange::Cancel, _) => None,
+            OperatorRequest::ChangeReplicas(change, _) => {
                 is_ready.then_some(Request::ChangeReplicas { change, certificate })
             }
             OperatorRequest::GetReceipt
@@ -297,7 +312,10 @@ impl Replica {
                 let slots = options.slots.0.unwrap_or(self.known_replicas.get_slots());
                 StoreLayout::check_stores(&urls, &options.head_stores, slots)?;
                 let layout = StoreLayout::new(&urls, &options.head_stores, slots);
-                layout.check_head_placement()?;
+                // A leader of release 0.5.0 relies on this check.
+                if !self.summary.header.has_version_6() {
+                    layout.check_head_placement()?;
+                }
                 Some(layout)
             }
             _ => None,

@@ -134,6 +134,17 @@ impl StorePlacement {
         self.pending_move.as_ref().map_or(&self.layout, |pending| &pending.destination)
     }
 
+    /// Returns this placement with `edit` applied to the layout, and to the destination of the move.
+    pub fn edit_layouts(&self, edit: impl Fn(&StoreLayout) -> StoreLayout) -> Self {
+        let edit_move =
+            |it: &StoreMove| StoreMove { destination: edit(&it.destination), step: it.step };
+        Self {
+            layout: edit(&self.layout),
+            pending_move: self.pending_move.as_ref().map(edit_move),
+            ..self.clone()
+        }
+    }
+
     /// Returns the slots whose head `layout` does not have in the destination of the move yet.
     pub fn list_unmoved_slots(&self) -> impl Iterator<Item = Slot> {
         let destinations = self.pending_move.iter().flat_map(|it| &it.destination.head_urls);

@@ -9,7 +9,7 @@ use anyhow::Context;
 use clap::Parser;
 use leafsign_testkit::simulator::{
     DEFAULT_SEED_TIMEOUT, SeedRunner, SimulationSummary, run_approval_seed, run_archive_seed,
-    run_layout_seed, run_member_seed, run_partial_seed, run_seed, start_log,
+    run_layout_seed, run_member_seed, run_partial_seed, run_plan_seed, run_seed, start_log,
 };
 use tracing_subscriber::filter::Targets;
 
@@ -42,6 +42,9 @@ struct Args {
     /// Inject only read errors, misdirected blocks and absent sources, and check that no record is lost.
     #[arg(long, conflicts_with_all = ["all_layouts", "member_changes", "approvals", "partial_copies"])]
     archive_faults: bool,
+    /// Start, cancel and redirect the plans of `cluster apply` during the faults.
+    #[arg(long, conflicts_with_all = ["all_layouts", "member_changes"])]
+    plans: bool,
     /// Log to standard error with this filter, such as `warn,leafsign=debug`.
     #[arg(long)]
     log: Option<Targets>,
@@ -63,6 +66,7 @@ fn main() -> anyhow::Result<ExitCode> {
             _ if args.partial_copies => run_partial_seed,
             _ if args.archive_faults => run_archive_seed,
             _ if args.approvals => run_approval_seed,
+            _ if args.plans => run_plan_seed,
             _ => run_seed,
         };
         runner.run_seeds(seeds, run_seed, |seed, violation| {

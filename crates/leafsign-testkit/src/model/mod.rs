@@ -8,6 +8,7 @@
 //! - [`incarnations`]: The rollback of one store, with any disks, reuses no leaf, also across a change
 //!   of the voters.
 //! - [`member_restores`]: A restore from data of any age stops the present voters.
+//! - [`layout_changes`]: No step of a change gives one replica, store or region most heads.
 //! - [`regions`]: An even count of voters survives the rollback of a region, or of one memory.
 //! - [`head_writes`]: Delayed, duplicated and pipelined writes never move a head back.
 //! - [`head_transfer`]: A head that moves between stores is in at most one, and never goes back.
@@ -33,6 +34,7 @@ pub mod head_writes;
 pub mod heads;
 pub mod incarnations;
 pub mod kept_history;
+pub mod layout_changes;
 pub mod leases;
 pub mod liveness;
 pub mod log;

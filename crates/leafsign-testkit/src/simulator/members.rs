@@ -6,7 +6,7 @@
 use fastrand::Rng;
 use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_protocol::operator::OperatorRequest;
-use leafsign_protocol::{MembershipStatus, ReplicaChange, Slot, SlotSet};
+use leafsign_protocol::{Appended, MembershipStatus, ReplicaChange, Slot, SlotSet};
 use leafsign_signer::core::Input;
 
 use super::fault_kinds::Fault;
@@ -123,7 +123,7 @@ impl World {
 
     /// Returns once the log holds `change`, or refuses it.
     pub fn start_change(&mut self, change: ReplicaChange) -> Result<Reply, Violation> {
-        Ok(self.call_coordinator(OperatorRequest::ChangeReplicas(change))?.1)
+        Ok(self.call_coordinator(OperatorRequest::ChangeReplicas(change, Appended(None)))?.1)
     }
 
     /// Waits until exactly `slots` vote, and all of them are ready.
@@ -139,8 +139,7 @@ impl World {
     }
 
     fn find_membership(&self) -> Option<&MembershipStatus> {
-        let leader = self.find_leader()?;
-        self.list_statuses().find(|status| status.id.slot == leader)?.membership.0.as_ref()
+        self.find_leader_status()?.membership.0.as_ref()
     }
 
     /// It waits for no reply, so requests overlap, and the leader must refuse the unsafe ones.
@@ -158,9 +157,6 @@ impl World {
             }
             false => return,
         };
-        let slot = self.choose_running_slot();
-        if self.find_operated_replica(slot).is_some() {
-            self.notify_replica(slot, OperatorRequest::ChangeReplicas(change));
-        }
+        self.notify_any_replica(OperatorRequest::ChangeReplicas(change, Appended(None)));
     }
 }

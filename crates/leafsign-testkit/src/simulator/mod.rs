@@ -10,7 +10,7 @@
 //! | `replica`, `workers`, `signer`, `store`, `network`, `clock` | the machines and their links |
 //! | `call`, `workload`, `client_state`, `operator_state`, `fault_kinds`, `snapshot` | the other state that `World` holds |
 //! | `client`, `operator`, `store_operator`, `generations`, `background_restores` | what the retrying client and the operator do |
-//! | `members` | additions and removals of replicas |
+//! | `members`, `plans` | additions and removals of replicas; the steps of `cluster apply` |
 //! | `latency` | regions, and the latency of requests in simulated time |
 //! | `faults`, `archive_faults`, `copies`, `prefix`, `schedule` | each fault, and the random choice among them |
 //! | `checker`, `durability`, `progress`, `history` | the checks, and the history that they read |
@@ -39,6 +39,7 @@ mod members;
 mod network;
 mod operator;
 mod operator_state;
+mod plans;
 mod prefix;
 mod progress;
 mod replica;
@@ -71,6 +72,7 @@ pub use self::fault_kinds::{
 };
 pub use self::members::run_member_seed;
 pub use self::network::{Cut, NodeId, Noise};
+pub use self::plans::run_plan_seed;
 pub use self::report::{Property, Report, SimulationSummary, Violation};
 pub use self::runner::{DEFAULT_SEED_TIMEOUT, SeedRunner};
 use self::schedule::Schedule;

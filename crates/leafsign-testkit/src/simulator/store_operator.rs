@@ -105,6 +105,10 @@ impl World {
             }
         } else if !self.is_move_finished() {
             let reply = self.call_replica(leader, self.create_move_request())?;
+            if matches!(&reply, Err(OperatorError::Refused(cause)) if cause.contains("during the move"))
+            {
+                self.give_up_move();
+            }
             // Once the faults have ended, no other history runs.
             if let Err(OperatorError::Refused(cause)) = reply
                 && self.schedule.is_none()
@@ -116,6 +120,17 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// Returns the configuration to the leader's stores, after the leader has refused an unsafe move.
+    fn give_up_move(&mut self) {
+        let Some(state) = self.find_layout_state() else { return };
+        let urls = Vec::from_iter(state.layout.record_urls.iter().map(|url| split_query(url).0));
+        let mut store_sets = self.operator.store_sets.iter().copied();
+        if let Some(store_set) = store_sets.find(|store_set| list_store_urls(*store_set) == urls) {
+            self.checker.count_event("refused_moves");
+            self.configure_stores(store_set);
+        }
     }
 
     /// Stops a ledger that commits although most of its records are lost, so that it can be recovered.

@@ -9,6 +9,7 @@ mod head_writes;
 mod heads;
 mod incarnations;
 mod kept_history;
+mod layout_changes;
 mod leases;
 mod liveness;
 mod member_restores;

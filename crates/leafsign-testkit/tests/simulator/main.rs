@@ -23,6 +23,7 @@ mod members;
 mod moves;
 mod mutants;
 mod old_stores;
+mod plans;
 mod prefix;
 mod regressions;
 mod resumed_commands;

@@ -1,5 +1,6 @@
 //! Additions and removals of replicas (C1 to C3).
 
+use leafsign_ledger::layout_change::Step;
 use leafsign_protocol::{ReplicaChange, Slot, SlotSet};
 use leafsign_testkit::simulator::{Fault, NodeId, SeedRunner, Settings, World, run_member_seed};
 
@@ -13,7 +14,7 @@ use crate::script::{
 const RANDOM_SEED_COUNT: u64 = 40;
 
 /// Has six machines, of which the first three are the replicas.
-fn create_member_settings() -> Settings {
+pub fn create_member_settings() -> Settings {
     Settings {
         replica_count: 6,
         configured_slots: Some(SlotSet::from_count(3)),
@@ -21,16 +22,29 @@ fn create_member_settings() -> Settings {
     }
 }
 
-fn add_replica(world: &mut World, slot: u8) -> Outcome {
+pub fn add_replica(world: &mut World, slot: u8) -> Outcome {
     let slots = world.get_member_slots().with_slot(Slot(slot));
     world.start_change(world.create_addition(Slot(slot)))?.expect("the addition starts");
     world.wait_for_members(slots)
 }
 
-fn remove_replica(world: &mut World, slot: u8) -> Outcome {
+pub fn remove_replica(world: &mut World, slot: u8) -> Outcome {
     let slots = world.get_member_slots().without_slot(Slot(slot));
     world.start_change(ReplicaChange::Remove { slot: Slot(slot) })?.expect("the removal starts");
     world.wait_for_members(slots)
+}
+
+/// The leader leaves a single replica only if the request has that as its target.
+fn remove_second_last_replica(world: &mut World, slot: u8) -> Outcome {
+    let target =
+        world.find_layout_state().expect("a replica leads").layout.without_slot(Slot(slot));
+    let request =
+        world.create_planner(target.clone()).create_request(&Step::RemoveReplica(Slot(slot)), &[]);
+    world
+        .call_coordinator(request.expect("a removal has a request"))?
+        .1
+        .expect("the removal starts");
+    world.wait_for_members(target.get_slots())
 }
 
 /// Replaces the slots 0 to 2 by 3 to 5, whose heads are in the same stores.
@@ -61,10 +75,12 @@ fn signs_with_each_count_from_six_down_to_one() {
     assert_passes(&create_member_settings(), |world| {
         world.start_workload();
         (3..6).try_for_each(|slot| add_replica(world, slot))?;
-        for slot in 0..5 {
+        for slot in 0..4 {
             remove_replica(world, slot)?;
             keep_signing(world, 300)?;
         }
+        remove_second_last_replica(world, 4)?;
+        keep_signing(world, 300)?;
         assert_refused(
             world.start_change(ReplicaChange::Remove { slot: Slot(5) })?,
             "last replica",
@@ -176,7 +192,8 @@ fn reports_no_seal_for_a_partition_between_two_voters_beside_a_new_replica() {
 /// Leaves slot 0 with a disk that has removed both peers, and the peers with empty disks. Only the records
 /// of a later generation, in the configured stores 3 to 5, list all three.
 fn restore_disk_from_before_a_generation(world: &mut World) -> Outcome {
-    (1..3).try_for_each(|slot| remove_replica(world, slot))?;
+    remove_replica(world, 1)?;
+    remove_second_last_replica(world, 2)?;
     world.run_for(12_000)?;
     world.inject_fault(Fault::TakeSnapshot);
     kill(world, list_replicas(world), 0);
@@ -222,19 +239,16 @@ fn forgets_the_silent_replicas_of_records_whose_stores_are_emptied() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a lost machine blocks a move and its own removal")]
-fn known_issue_removes_a_replica_that_is_lost_during_a_move() {
+fn removes_a_replica_that_is_lost_during_a_move() {
     assert_passes(&create_member_settings(), |world| {
         stall_change(world, 2, "stores.Joint", vec![3, 4, 5], 1000)?;
         kill(world, list_nodes(2..3), FAULT_DURATION_MS);
         world.run_for(20_000)?;
         keep_signing(world, 300)?;
         let reply = world.start_change(ReplicaChange::Remove { slot: Slot(2) })?;
-        assert!(
-            !format!("{reply:?}").contains("a move of the stores is unfinished"),
-            "known issue: a lost machine blocks a move and its own removal"
-        );
         reply.expect("the removal starts");
-        world.wait_for_members(SlotSet::from_count(2))
+        world.wait_for_members(SlotSet::from_count(3).without_slot(Slot(2)))?;
+        assert!(world.run_until(5000, World::is_move_finished)?, "the move did not finish");
+        Ok(())
     });
 }

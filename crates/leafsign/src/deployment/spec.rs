@@ -108,12 +108,12 @@ impl Spec {
 
     /// Gives the ledgers the slots that `assign_slots` returns for them and `previous_addresses`.
     pub fn with_slots(
-        self,
+        &self,
         assign_slots: fn(&[LedgerEntry], &[String]) -> anyhow::Result<Vec<String>>,
         previous_addresses: &[String],
     ) -> anyhow::Result<Self> {
         let addresses = assign_slots(&self.file.list_ledger_entries()?, previous_addresses)?;
-        Self::from_file(&self.path, self.file, addresses)
+        Self::from_file(&self.path, self.file.clone(), addresses)
     }
 
     /// Unless the file has `head_stores`, keeps each store in the region that `previous` shows for it.
@@ -132,6 +132,11 @@ impl Spec {
         }
         check_head_stores(&self.reservation_stores, &self.head_stores, self.get_slots())?;
         Ok(self)
+    }
+
+    /// Returns whether the file gives each ledger its `slot`.
+    pub fn has_stated_slots(&self) -> bool {
+        self.file.list_ledger_entries().iter().flatten().any(|(_, slot)| slot.is_some())
     }
 
     /// Returns whether release 0.4.0 runs this count of replicas and stores. It refuses `regions`.

@@ -423,10 +423,18 @@ fn refill_returns_only_once_the_new_head_is_confirmed() {
 #[test]
 fn moves_a_head_between_the_same_stores() {
     let directory = tempfile::tempdir().unwrap();
-    let mut recorded = RecordedCluster::start_with_directories(directory.path());
-    let (epoch, urls) = (recorded.get_epoch(), list_directory_stores(directory.path()));
-    let output =
-        recorded.run_shell(&format!("sed -i '1i head_stores = [1, 2, 0]' spec.toml; {MOVE}"));
+    let mut urls = list_directory_stores(directory.path());
+    urls.push(format!("file://{}/spare", directory.path().display()));
+    let mut recorded =
+        RecordedCluster::start_with(create_builder().reservation_stores(urls.clone()));
+    let epoch = recorded.get_epoch();
+    let format_move = |heads| {
+        format!("sed -i -e '1i head_stores = {heads}' -e '/^head_stores/d' spec.toml; {MOVE}")
+    };
+    // In one move, two heads could meet in one store.
+    recorded.assert_failure(&format_move("[1, 2, 0]"), "holds most heads");
+    let moves = ["[0, 1, 3]", "[0, 2, 3]", "[1, 2, 3]", "[1, 2, 0]"];
+    let [.., output] = moves.map(|heads| recorded.run_shell(&format_move(heads)));
     // `config.toml` alone would lack the new `head_stores`.
     assert!(output.contains("whole directory"), "{output}");
     recorded.wait_for_status("ready", "whole directory");

@@ -6,11 +6,14 @@
 
 use std::time::Duration;
 
-use leafsign_protocol::{MAX_REPLICA_COUNT, ReplicaChange, Slot, SlotSet};
+use leafsign_protocol::{ChangeTarget, MAX_REPLICA_COUNT, ReplicaChange, Slot, SlotSet};
 
 use super::Context;
+use super::command_state::answer_command;
 use super::entry::EntryBuilder;
-use crate::reservations::{StoreLayout, StorePlacement};
+use crate::consensus::Regions;
+use crate::layout_change::{LayoutState, PlacementRule};
+use crate::reservations::{StoreLayout, StoreMove, StorePlacement, resolve_url};
 use crate::state::{Answer, Decision, LedgerState, Origin, ReplicaChangeState};
 
 /// A command that cannot start within this time is refused. It covers a write of the records, and
@@ -18,13 +21,32 @@ use crate::state::{Answer, Decision, LedgerState, Origin, ReplicaChangeState};
 const START_TIMEOUT: Duration = Duration::from_secs(3);
 /// A leaving replica keeps its vote for this long, in which its signers move to other replicas.
 const REMOVAL_NOTICE: Duration = Duration::from_secs(1);
+const ORDER_REMEDY: &str =
+    "Run `leafsign cluster apply` again; it chooses another order of the steps";
+const MISSING_TARGET_REMEDY: &str = "Finish the upgrade, and run `leafsign cluster apply` of the replicas' \
+    release; it chooses another order of the steps";
+
+/// What the leader hears from the replicas.
+#[derive(Clone, Debug, Default)]
+pub struct ReplicaView {
+    pub ready_slots: SlotSet,
+    /// The store of each head with which a replica votes.
+    pub head_store_ids: Vec<(Slot, u64)>,
+}
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct ReplicaCommands {
-    /// With its deadline. A new command replaces it.
-    waiting: Option<(Origin, ReplicaChange, Duration)>,
+    /// A new command replaces it.
+    waiting: Option<WaitingCommand>,
     leaving_since: Option<Duration>,
-    ready_slots: SlotSet,
+}
+
+#[derive(Clone, Debug)]
+struct WaitingCommand {
+    origin: Origin,
+    change: ReplicaChange,
+    target: Option<ChangeTarget>,
+    deadline: Duration,
 }
 
 /// What a change depends on.
@@ -34,7 +56,35 @@ struct ChangeView<'a> {
     leaving_slot: Option<Slot>,
     /// In any set of the log's latest membership.
     voter_slots: SlotSet,
-    ready_slots: SlotSet,
+    /// Whether that membership is applied, and is not joint.
+    are_voters_stable: bool,
+    replicas: &'a ReplicaView,
+    regions: &'a Regions,
+    has_version_6: bool,
+}
+
+/// What a command adds to the log.
+#[derive(Debug, Eq, PartialEq)]
+enum LoggedChange {
+    Addition { slot: Slot, head_url: String },
+    Removal(Slot),
+    CancelledRemoval(Slot),
+}
+
+impl ReplicaView {
+    /// Returns the state of a cluster with `placement`, in which no replica is being added.
+    pub(super) fn create_layout_state(&self, placement: &StorePlacement) -> LayoutState {
+        let mut state = LayoutState {
+            ready_slots: self.ready_slots,
+            ..LayoutState::new(placement.layout.clone())
+        };
+        if let Some(StoreMove { destination, .. }) = &placement.pending_move {
+            // A move that this one has replaced may have transferred a head too.
+            state.unlogged_heads.clone_from(&self.head_store_ids);
+            state.set_destination(destination.clone(), placement.find_head_layout().is_some());
+        }
+        state
+    }
 }
 
 impl ReplicaCommands {
@@ -43,20 +93,19 @@ impl ReplicaCommands {
         entry: &mut EntryBuilder,
         origin: Origin,
         change: ReplicaChange,
+        target: Option<ChangeTarget>,
     ) {
-        self.waiting = Some((origin, change, entry.get_now().monotonic + START_TIMEOUT));
+        let deadline = entry.get_now().monotonic + START_TIMEOUT;
+        self.waiting = Some(WaitingCommand { origin, change, target, deadline });
     }
 
-    pub fn set_ready_slots(&mut self, slots: SlotSet) {
-        self.ready_slots = slots;
-    }
-
-    /// Call it while the placement is applied. `recorded_slots` are those of this leader's latest write
-    /// that a majority of the records holds.
+    /// Call it while the placement is applied, and an entry of this term is committed. `recorded_slots` are
+    /// those of this leader's latest write that a majority of the records holds.
     pub fn advance_change(
         &mut self,
         entry: &mut EntryBuilder,
         context: &mut Context<'_>,
+        replicas: &ReplicaView,
         recorded_slots: Option<SlotSet>,
     ) {
         let (now, summary) = (entry.get_now().monotonic, context.summary);
@@ -69,7 +118,10 @@ impl ReplicaCommands {
             placement,
             leaving_slot: summary.replica_changes.leaving_slot,
             voter_slots: members.get_slots(),
-            ready_slots: self.ready_slots,
+            are_voters_stable: *members == summary.members && !members.is_joint(),
+            replicas,
+            regions: context.raft.get_regions(),
+            has_version_6: summary.header.has_version_6(),
         };
         let is_recorded = recorded_slots == Some(slots);
         self.leaving_since = view.leaving_slot.map(|_| self.leaving_since.unwrap_or(now));
@@ -98,54 +150,82 @@ impl ReplicaCommands {
         view: ChangeView<'_>,
         is_recorded: bool,
     ) -> bool {
-        let Some((origin, change, deadline)) = &self.waiting else { return false };
-        let mut result = view.plan_change(change);
-        if matches!(result, Ok(Some(_))) && !is_recorded {
+        let Some(WaitingCommand { origin, change, target, deadline }) = &self.waiting else {
+            return false;
+        };
+        let mut result = view.plan_change(change, target.as_ref());
+        // A cancellation leaves the replicas as the records have them.
+        if matches!(result, Ok(Some(_))) && !is_recorded && *change != ReplicaChange::Cancel {
             result = Err("a majority of the reservation stores must answer with the record".into());
         }
         if result.is_err() && entry.get_now().monotonic < *deadline {
             return false;
         }
         let has_logged = matches!(result, Ok(Some(_)));
-        let result = result.map(|layout| {
-            layout.into_iter().for_each(|layout| log_change(entry, view.placement, layout, change))
+        let result = result.map(|logged| {
+            logged.into_iter().for_each(|logged| log_change(entry, view.placement, logged, change))
         });
-        entry.answer(*origin, Answer::Operator(result));
+        // A copy of an accepted step has no effect. One from before any other answer must be refused.
+        match view.has_version_6 && (result.is_err() || *change == ReplicaChange::Cancel) {
+            true => answer_command(entry, *origin, result),
+            false => entry.answer(*origin, Answer::Operator(result)),
+        }
         self.waiting = None;
         has_logged
     }
 }
 
 impl ChangeView<'_> {
-    /// Returns the layout after `change`, `None` if the log has it already, or why it is refused.
-    fn plan_change(&self, change: &ReplicaChange) -> Result<Option<StoreLayout>, String> {
-        let (layout, slots) = (&self.placement.layout, self.placement.layout.get_slots());
-        let new_layout = match *change {
-            ReplicaChange::Add { slot, .. }
-                if slots.is_removed(slot) || self.leaving_slot == Some(slot) =>
-            {
+    /// Returns what to log for `change`, `None` if the log has it already, or why it is refused.
+    fn plan_change(
+        &self,
+        change: &ReplicaChange,
+        target: Option<&ChangeTarget>,
+    ) -> Result<Option<LoggedChange>, String> {
+        let slots = self.placement.layout.get_slots();
+        let is_removed = |slot| slots.is_removed(slot) || self.leaving_slot == Some(slot);
+        let state = LayoutState {
+            joining_slot: slots.iter().find(|slot| !self.voter_slots.contains(*slot)),
+            ..self.replicas.create_layout_state(self.placement)
+        };
+        let (logged, result) = match change.clone() {
+            // An earlier leader's joint entry is in this log, or can no longer commit.
+            ReplicaChange::Cancel => {
+                let is_voter =
+                    |slot: &Slot| self.are_voters_stable && self.voter_slots.contains(*slot);
+                return Ok(self.leaving_slot.filter(is_voter).map(LoggedChange::CancelledRemoval));
+            }
+            ReplicaChange::Add { slot, .. } if is_removed(slot) => {
                 return Err(format!("{slot} was removed, and a slot is never used again"));
             }
             ReplicaChange::Add { slot, .. } if slots.contains(slot) => return Ok(None),
-            ReplicaChange::Add { slot, ref head_url, .. } => layout.add_replica(slot, head_url)?,
-            ReplicaChange::Remove { slot }
-                if slots.is_removed(slot) || self.leaving_slot == Some(slot) =>
-            {
-                return Ok(None);
+            ReplicaChange::Add { slot, head_url, .. } => {
+                let result = state.add_replica(slot, &head_url, &self.create_rule(target));
+                (LoggedChange::Addition { slot, head_url }, result)
             }
-            ReplicaChange::Remove { slot } => layout.remove_replica(slot, self.ready_slots)?,
+            ReplicaChange::Remove { slot } if is_removed(slot) => return Ok(None),
+            ReplicaChange::Remove { slot } => {
+                (LoggedChange::Removal(slot), state.remove_replica(slot, &self.create_rule(target)))
+            }
         };
-        // A replica that is still being added can be removed, since it may never start.
-        let joining_slots = slots.iter().filter(|slot| !self.voter_slots.contains(*slot));
-        let mut changing_slots =
-            joining_slots.filter(|slot| new_layout.get_slots().contains(*slot));
-        match self.leaving_slot.or(changing_slots.next()) {
-            Some(slot) => Err(format!("the change of {slot} is unfinished")),
-            None if self.placement.pending_move.is_some() => {
-                Err("a move of the stores is unfinished".into())
-            }
-            None => Ok(Some(new_layout)),
+        if let Some(slot) = self.leaving_slot {
+            return Err(format!("the change of {slot} is unfinished"));
         }
+        // A leader of cluster version 5 ends a move with the replicas that it began with.
+        let may_edit_move = self.has_version_6 && self.placement.find_head_layout().is_some();
+        if self.placement.pending_move.is_some() && !may_edit_move {
+            return Err("a move of the stores is unfinished".into());
+        }
+        let remedy = if target.is_some() { ORDER_REMEDY } else { MISSING_TARGET_REMEDY };
+        result.map(|_| Some(logged)).map_err(|refusal| refusal.describe(remedy))
+    }
+
+    fn create_rule(&self, target: Option<&ChangeTarget>) -> PlacementRule {
+        let mut regions = Regions::from_names(target.map_or(&[], |target| &target.regions));
+        regions.add_missing(self.regions);
+        let layout = target
+            .map(|it| StoreLayout { head_urls: it.head_urls.clone(), ..StoreLayout::default() });
+        PlacementRule::new(layout.as_ref(), regions)
     }
 }
 
@@ -170,25 +250,33 @@ pub fn find_move_conflict(
 fn log_change(
     entry: &mut EntryBuilder,
     placement: &StorePlacement,
-    layout: StoreLayout,
+    logged: LoggedChange,
     change: &ReplicaChange,
 ) {
     let mut state = ReplicaChangeState::clone(&entry.get_state().replica_changes);
-    let description = match change {
-        ReplicaChange::Add { slot, addresses, .. } => {
-            state.addresses.extend(addresses.clone());
-            state.addresses.retain(|slot, _| layout.get_slots().contains(*slot));
+    let description = match logged {
+        LoggedChange::Addition { slot, head_url } => {
+            let head_url = resolve_url(&head_url, &placement.layout.record_urls);
+            let placement = placement.edit_layouts(|layout| layout.with_head(slot, head_url));
+            if let ReplicaChange::Add { addresses, .. } = change {
+                state.addresses.extend(addresses.clone());
+            }
+            state.addresses.retain(|slot, _| placement.layout.get_slots().contains(*slot));
             assert!(
                 state.addresses.len() <= MAX_REPLICA_COUNT,
                 "{:?} are too many",
                 state.addresses
             );
-            entry.place_stores(StorePlacement { layout, ..placement.clone() });
+            entry.place_stores(placement);
             format!("add replica {slot}")
         }
-        ReplicaChange::Remove { slot } => {
-            state.leaving_slot = Some(*slot);
+        LoggedChange::Removal(slot) => {
+            state.leaving_slot = Some(slot);
             format!("start to remove replica {slot}")
+        }
+        LoggedChange::CancelledRemoval(slot) => {
+            state.leaving_slot = None;
+            format!("cancel the removal of replica {slot}")
         }
     };
     tracing::info!("{description}");
@@ -199,10 +287,7 @@ fn finish_removal(entry: &mut EntryBuilder, placement: &StorePlacement, slot: Sl
     let mut addresses = entry.get_state().replica_changes.addresses.clone();
     addresses.remove(&slot);
     let state = ReplicaChangeState { addresses, leaving_slot: None }.into();
-    entry.place_stores(StorePlacement {
-        layout: placement.layout.without_slot(slot),
-        ..placement.clone()
-    });
+    entry.place_stores(placement.edit_layouts(|layout| layout.without_slot(slot)));
     entry.decide(Decision::SetReplicaChanges {
         state,
         description: format!("remove replica {slot}"),
@@ -216,17 +301,30 @@ mod tests {
     const URLS: [&str; 3] = ["file:///a", "file:///b", "file:///c"];
 
     /// Slot 3 is removed, and slot 4 is the last one. `edit` changes a view in which all others vote.
-    fn plan_change(
+    /// Returns whether the change is logged.
+    fn plan_change_beside(
+        ready_slots: SlotSet,
         change: ReplicaChange,
         edit: fn(&mut ChangeView<'_>),
-    ) -> Result<Option<usize>, String> {
+    ) -> Result<bool, String> {
         let slots = SlotSet::from_count(5).without_slot(Slot(3));
         let layout = StoreLayout::new(&URLS.map(String::from), &[0, 1, 2, 0, 0], slots);
         let placement = &StorePlacement { layout, ..StorePlacement::default() };
-        let mut view =
-            ChangeView { placement, leaving_slot: None, voter_slots: slots, ready_slots: slots };
+        let mut view = ChangeView {
+            placement,
+            leaving_slot: None,
+            voter_slots: slots,
+            are_voters_stable: true,
+            replicas: &ReplicaView { ready_slots, ..ReplicaView::default() },
+            regions: &Regions::default(),
+            has_version_6: true,
+        };
         edit(&mut view);
-        Ok(view.plan_change(&change)?.map(|layout| layout.get_slots().len()))
+        Ok(view.plan_change(&change, None)?.is_some())
+    }
+
+    fn plan_change(change: ReplicaChange, edit: fn(&mut ChangeView<'_>)) -> Result<bool, String> {
+        plan_change_beside(SlotSet::from_count(5), change, edit)
     }
 
     fn create_addition(slot: u8) -> ReplicaChange {
@@ -243,18 +341,18 @@ mod tests {
 
     #[test]
     fn repeated_change_has_no_effect() {
-        assert_eq!(plan_change(create_addition(4), |_| {}), Ok(None));
-        assert_eq!(plan_change(create_removal(3), |_| {}), Ok(None));
+        assert_eq!(plan_change(create_addition(4), |_| {}), Ok(false));
+        assert_eq!(plan_change(create_removal(3), |_| {}), Ok(false));
         assert_eq!(
             plan_change(create_removal(4), |view| view.leaving_slot = Some(Slot(4))),
-            Ok(None)
+            Ok(false)
         );
     }
 
     #[test]
     fn never_uses_a_slot_again() {
         assert!(plan_change(create_addition(3), |_| {}).unwrap_err().contains("never used again"));
-        assert_eq!(plan_change(create_addition(5), |_| {}), Ok(Some(5)));
+        assert_eq!(plan_change(create_addition(5), |_| {}), Ok(true));
     }
 
     #[test]
@@ -267,13 +365,27 @@ mod tests {
                 Err("the change of ledger-4 is unfinished".into())
             );
         }
-        assert_eq!(plan_change(create_removal(4), start_addition), Ok(Some(3)));
+        assert_eq!(plan_change(create_removal(4), start_addition), Ok(true));
     }
 
     #[test]
     fn refuses_a_removal_that_leaves_no_ready_majority() {
-        let stop_two: fn(&mut ChangeView<'_>) = |view| view.ready_slots = SlotSet::from_count(2);
-        assert!(plan_change(create_removal(0), stop_two).unwrap_err().contains("majority"));
-        assert_eq!(plan_change(create_removal(4), stop_two), Ok(Some(3)));
+        let remove =
+            |slot| plan_change_beside(SlotSet::from_count(2), create_removal(slot), |_| {});
+        assert!(remove(0).unwrap_err().contains("majority"));
+        assert_eq!(remove(4), Ok(true));
+    }
+
+    #[test]
+    fn cancels_a_removal_only_before_its_joint_entry() {
+        let cancel = |edit| plan_change(ReplicaChange::Cancel, edit);
+        assert_eq!(cancel(|_| {}), Ok(false));
+        assert_eq!(cancel(|view| view.leaving_slot = Some(Slot(4))), Ok(true));
+        let is_joint =
+            cancel(|view| (view.leaving_slot, view.are_voters_stable) = (Some(Slot(4)), false));
+        let is_removed = cancel(|view| {
+            (view.leaving_slot, view.voter_slots) = (Some(Slot(4)), SlotSet::from_count(3))
+        });
+        assert_eq!([is_joint, is_removed], [Ok(false), Ok(false)]);
     }
 }

@@ -7,12 +7,13 @@ use bytes::Bytes;
 use leafsign_flow::StageMetrics;
 use leafsign_protocol::operator::AdminTokenChange;
 use leafsign_protocol::signer::{SignerCommand, TreeJob, TreeJobId};
-use leafsign_protocol::{SessionId, Slot, SlotSet, TreeId};
+use leafsign_protocol::{ReplicaChange, SessionId, Slot, TreeId};
 
 use super::store_commands::REMOVED_STORES_LOST;
 use super::uploads::Subject;
 use super::{
-    Context, Leader, MAX_UNAPPLIED_BYTES, admin, maintenance, store_commands, tokens, trees,
+    Context, Leader, MAX_UNAPPLIED_BYTES, ReplicaView, admin, maintenance, store_commands, tokens,
+    trees,
 };
 use crate::replica::messages::Request;
 use crate::state::{
@@ -33,14 +34,14 @@ pub struct ClusterView {
     pub common_version: Option<u32>,
     /// The slots that vote with a head in the store where it belongs.
     pub settled_slots: Vec<Slot>,
-    pub ready_slots: SlotSet,
+    pub replicas: ReplicaView,
 }
 
 impl Leader {
     pub fn run_maintenance(&mut self, context: &Context<'_>, cluster: &ClusterView) {
         let Context { config, summary, .. } = context;
         self.set_ledger_full(cluster.is_ledger_full);
-        self.replica_commands.set_ready_slots(cluster.ready_slots);
+        self.replica_view.clone_from(&cluster.replicas);
         if self.is_sealing() {
             return;
         }
@@ -79,11 +80,13 @@ impl Leader {
         }
         let (entry, commands) = (&mut self.entry, &mut self.store_commands);
         commands.fence_former_stores(entry, context);
-        commands.advance_records(entry, &mut self.ceilings, &mut self.certification, context);
+        let (ceilings, replicas) = (&mut self.ceilings, &self.replica_view);
+        commands.advance_records(entry, ceilings, &mut self.certification, context, replicas);
         if summary.placement == entry.get_state().stores.placement {
             self.replica_commands.advance_change(
                 entry,
                 context,
+                replicas,
                 self.ceilings.get_recorded_slots(),
             );
         }
@@ -261,7 +264,7 @@ impl Leader {
                 super::lost_records::decide_acceptance(entry, context.summary, origin, ranges)
             }
             Request::ChangeReplicas { change, .. } => {
-                self.replica_commands.request_change(entry, origin, change)
+                self.replica_commands.request_change(entry, origin, change, None)
             }
             Request::RecordBackup { index, wall_time_ms } => {
                 entry.decide(Decision::RecordBackup { index, wall_time_ms });
@@ -276,10 +279,17 @@ impl Leader {
                 }
             },
             Request::ChangeStores { answered_count, .. }
+            | Request::ChangeReplicasToward { answered_count, .. }
                 if answered_count != entry.get_state().stores.commands.answered_count
                     && !leafsign_protocol::is_mutant!(RepeatsStoreCommand) =>
             {
                 store_commands::refuse_outdated_command(entry, origin)
+            }
+            Request::ChangeReplicasToward { change, target, .. } => {
+                if change == ReplicaChange::Cancel {
+                    self.store_commands.cancel_unlogged_move(entry);
+                }
+                self.replica_commands.request_change(entry, origin, change, target)
             }
             Request::ChangeStores { are_stores_lost: true, .. } | Request::RetireStore { .. } => {
                 store_commands::refuse_command(entry, origin, REMOVED_STORES_LOST)

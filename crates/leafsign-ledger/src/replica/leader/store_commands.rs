@@ -8,15 +8,17 @@ use leafsign_protocol::Slot;
 use super::Context;
 use super::ceiling_manager::CeilingManager;
 use super::certification::Certification;
+use super::command_state::{answer_command, update_state};
 use super::entry::EntryBuilder;
-use super::replica_commands::find_move_conflict;
+use super::replica_commands::{ReplicaView, find_move_conflict};
+use crate::layout_change::OUTDATED_COMMAND;
 use crate::migration::former_stores::{FenceContext, FormerStores};
 use crate::migration::unfinished_move;
 use crate::reservations::{
-    Enrolment, EnrolmentError, MoveStep, StoreCommandState, StoreLayout, StoreMove, StorePlacement,
-    StoreRecord, compute_store_id, compute_store_ids,
+    Enrolment, EnrolmentError, MoveStep, StoreLayout, StoreMove, StorePlacement, StoreRecord,
+    compute_store_id, compute_store_ids,
 };
-use crate::state::{Answer, Decision, LedgerState, Origin};
+use crate::state::{Answer, LedgerState, Origin};
 use crate::timing::OPERATOR_TIMEOUT;
 use crate::work::AppliedSummary;
 
@@ -27,6 +29,8 @@ pub const REMOVED_STORES_LOST: &str = "forced moves, forced refills and `retire-
 const NO_RECORD_MAJORITY: &str = "a majority of the current stores must answer with the record. Repair them. Only if \
     their records are lost permanently, stop every node, start the replicas with empty stores in `reservation_stores`, \
     and run `leafsign recover --restored --stores-lost --generation N`";
+const MOVE_REMEDY: &str = "Keep the other heads in their stores: list a new store in the position of the one that it \
+    replaces, or set `head_stores`. To move them in several steps, run `leafsign cluster apply`";
 
 /// The command that waits for the stores. A new one replaces it.
 #[derive(Clone, Debug, Default)]
@@ -81,6 +85,13 @@ impl StoreCommands {
             Some(StoreCommand { origin, deadline, read_sequence, destination, is_enrolled: false });
     }
 
+    /// Refuses the move that still enrols its stores, if there is one.
+    pub fn cancel_unlogged_move(&mut self, entry: &mut EntryBuilder) {
+        if let Some(command) = self.running.take_if(|command| command.destination.is_some()) {
+            refuse_outdated_command(entry, command.origin);
+        }
+    }
+
     /// Removes the store at `url` from the former ones, on the operator's assertion.
     pub fn declare_store_destroyed(&mut self, entry: &mut EntryBuilder, origin: Origin, url: &str) {
         let (stores, store_id) = (&entry.get_state().stores, compute_store_id(url));
@@ -100,11 +111,12 @@ impl StoreCommands {
         ceilings: &mut CeilingManager,
         certification: &mut Certification,
         context: &mut Context<'_>,
+        replicas: &ReplicaView,
     ) {
         if ceilings.advance_write(entry, certification, context) {
             finish_record_step(entry, context.summary);
         }
-        self.advance_command(entry, ceilings, context);
+        self.advance_command(entry, ceilings, context, replicas);
         record_changed_urls(entry, context);
     }
 
@@ -115,6 +127,7 @@ impl StoreCommands {
         entry: &mut EntryBuilder,
         ceilings: &CeilingManager,
         context: &mut Context<'_>,
+        replicas: &ReplicaView,
     ) {
         self.running.take_if(|command| entry.get_now().monotonic > command.deadline);
         let Some(command) = &mut self.running else { return };
@@ -124,7 +137,7 @@ impl StoreCommands {
         let result = if command.is_enrolled {
             (placement.change.is_none() && ceilings.is_complete()).then_some(Ok(()))
         } else if placement.can_start_change(ceilings.is_membership_accepted(placement)) {
-            command.start_change(entry, context, placement).transpose()
+            command.start_change(entry, context, placement, replicas).transpose()
         } else {
             None
         };
@@ -165,7 +178,15 @@ impl StoreCommand {
         entry: &mut EntryBuilder,
         context: &mut Context<'_>,
         placement: &StorePlacement,
+        replicas: &ReplicaView,
     ) -> Result<Option<()>, String> {
+        if let Some(destination) = &self.destination {
+            find_move_conflict(entry.get_state(), context, destination).map_or(Ok(()), Err)?;
+            if let Err(refusal) = replicas.create_layout_state(placement).move_stores(destination) {
+                destination.check_head_placement()?;
+                return Err(refusal.describe(MOVE_REMEDY));
+            }
+        }
         let (now, header) = (entry.get_now(), entry.get_state().header);
         let membership = placement.get_membership(header.epoch);
         let enrolment = Enrolment {
@@ -203,7 +224,6 @@ impl StoreCommand {
             }
             return Ok(None);
         };
-        find_move_conflict(entry.get_state(), context, &destination).map_or(Ok(()), Err)?;
         let pending_move = Some(StoreMove { destination, step: MoveStep::MovingHeads });
         entry.place_stores(StorePlacement { pending_move, ..placement.start_change(&stores) });
         Ok(Some(()))
@@ -244,7 +264,7 @@ pub fn record_moved_heads(
     let Some(placement) = placement.filter(|it| it.pending_move.is_some()) else { return };
     let Some(destination) = placement.find_head_layout() else { return };
     let moved_slot = placement.list_unmoved_slots().find(|slot| settled_slots.contains(slot));
-    if settled_slots.len() == destination.get_slots().len() {
+    if destination.get_slots().iter().all(|slot| settled_slots.contains(&slot)) {
         entry.place_stores(StorePlacement {
             layout: destination.clone(),
             pending_move: None,
@@ -271,22 +291,7 @@ pub fn refuse_command(entry: &mut EntryBuilder, origin: Origin, cause: &str) {
 
 /// Refuses a command that may be the copy of an answered one, from a memory snapshot.
 pub fn refuse_outdated_command(entry: &mut EntryBuilder, origin: Origin) {
-    let cause = "another command on the stores has finished meanwhile; run this one again";
-    entry.answer(origin, Answer::Operator(Err(cause.into())));
-}
-
-fn answer_command(entry: &mut EntryBuilder, origin: Origin, result: Result<(), String>) {
-    update_state(entry, |state| state.answered_count += 1);
-    entry.answer(origin, Answer::Operator(result));
-}
-
-fn update_state(entry: &mut EntryBuilder, update: impl FnOnce(&mut StoreCommandState)) {
-    let current = &*entry.get_state().stores.commands;
-    let mut state = current.clone();
-    update(&mut state);
-    if state != *current {
-        entry.decide(Decision::SetStoreCommands(Box::new(state)));
-    }
+    entry.answer(origin, Answer::Operator(Err(OUTDATED_COMMAND.into())));
 }
 
 /// Returns `None` while a change of the placement is not applied yet.

@@ -103,11 +103,12 @@ pub async fn run_move(args: MoveArgs, options: &GlobalOptions) -> anyhow::Result
     let operator = args.operator.connect().await?;
     let addresses = operator.list_addresses().await?;
     let heads = find_head_placement(&operator, &args.operator).await?;
-    let Spec { reservation_stores, head_stores, .. } =
-        spec.with_slots(keep_slots, &addresses)?.with_heads(&heads)?;
+    let spec = spec.with_slots(keep_slots, &addresses)?.with_heads(&heads)?;
+    let slots = Appended(Some(spec.get_slots()));
+    let Spec { reservation_stores, head_stores, .. } = spec;
     let urls: Vec<_> = reservation_stores.iter().map(ToString::to_string).collect();
     let move_options =
-        Appended(MoveOptions { head_stores: head_stores.clone(), ..MoveOptions::default() });
+        Appended(MoveOptions { head_stores: head_stores.clone(), are_stores_lost: false, slots });
     let create_request =
         || OperatorRequest::MoveStores { urls: urls.clone(), options: move_options.clone() };
     operator.call_cluster(create_request).await?;

@@ -1,15 +1,17 @@
 //! A cluster whose spec a test changes, and a client that signs meanwhile.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use leafsign_client::Signature;
-use leafsign_testkit::cluster::{Cluster, Node, PortBlock, Process, wait_until};
+use leafsign_protocol::Slot;
+use leafsign_testkit::cluster::{Cluster, ClusterBuilder, Node, PortBlock, Process, wait_until};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
 
-use crate::recovery_fixture::RecordedCluster;
+use crate::recovery_fixture::{RecordedCluster, list_directory_stores};
 use crate::signing_fixture::collect_distinct_leaves;
 
 pub const APPLY: &str = "leafsign cluster apply spec.toml";
@@ -33,9 +35,15 @@ pub struct Load {
 impl ChangingCluster {
     /// Starts the slots 0 to 2 on the stores 0 to 2.
     pub fn start() -> Self {
+        Self::start_with_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")))
+    }
+
+    pub fn start_with_binary(binary: &Path) -> Self {
         let store_directory = tempfile::tempdir().unwrap();
+        let builder = ClusterBuilder::new(binary).ledger_count(3).signer_count(2);
+        let urls = list_directory_stores(store_directory.path());
         Self {
-            recorded: RecordedCluster::start_with_directories(store_directory.path()),
+            recorded: RecordedCluster::start_with(builder.reservation_stores(urls)),
             removed_nodes: Vec::new(),
             port_block: PortBlock::reserve(2 * MAX_SLOT_COUNT),
             store_directory,
@@ -48,6 +56,10 @@ impl ChangingCluster {
 
     /// Writes the spec with the ascending `slots`, each of which has the store of its own number.
     pub fn write_spec(&mut self, slots: &[u16]) {
+        self.write_spec_with_stores(slots, slots);
+    }
+
+    pub fn write_spec_with_stores(&mut self, slots: &[u16], stores: &[u16]) {
         let cluster = &mut self.recorded.fixture.cluster;
         let mut nodes = std::mem::take(&mut cluster.ledgers);
         for slot in slots {
@@ -59,27 +71,43 @@ impl ChangingCluster {
         }
         self.removed_nodes.extend(nodes);
         let format_url = |slot| format!("file://{}/{slot}", self.store_directory.path().display());
-        cluster.reservation_stores = slots.iter().map(format_url).collect();
+        cluster.reservation_stores = stores.iter().map(format_url).collect();
         cluster.write_spec();
     }
 
     /// Starts the command, and each new replica once the command has written its directory.
     pub fn spawn_apply(&self) -> Process {
-        let cluster = self.get_cluster();
-        let new_nodes =
-            Vec::from_iter(cluster.ledgers.iter().filter(|node| !node.data_dir.exists()));
-        let process = cluster.spawn_command(["cluster", "apply", "spec.toml"]);
-        for node in new_nodes {
+        let process = self.get_cluster().spawn_command(["cluster", "apply", "spec.toml"]);
+        self.start_new_replicas();
+        process
+    }
+
+    pub fn start_new_replicas(&self) {
+        for node in self.get_cluster().ledgers.iter().filter(|node| !node.data_dir.exists()) {
             wait_until("the new replica has its directory", || {
                 node.config_path.exists().then_some(())
             });
             node.start();
         }
-        process
+    }
+
+    /// Kills the replica `slot`, and waits until the others miss it.
+    pub fn stop_replica(&self, slot: u8) {
+        let (cluster, name) = (self.get_cluster(), Slot(slot).to_string());
+        let mut nodes = cluster.ledgers.iter().chain(&self.removed_nodes);
+        nodes.find(|node| node.name == name).unwrap().kill();
+        wait_until("the others miss the replica", || {
+            let mut statuses = cluster.get_statuses().into_iter().flatten();
+            statuses.all(|status| status.missing_replicas.contains(&Slot(slot))).then_some(())
+        });
     }
 
     pub fn apply_slots(&mut self, slots: &[u16]) {
         self.write_spec(slots);
+        self.run_apply();
+    }
+
+    pub fn run_apply(&self) {
         let process = self.spawn_apply();
         assert!(process.wait_for_exit().success(), "{}", process.read_log());
         self.assert_ready();

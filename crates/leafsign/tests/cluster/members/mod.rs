@@ -3,6 +3,7 @@
 mod deployment_issues;
 mod fixture;
 mod removed;
+mod steps;
 
 use leafsign_protocol::operator::ReplicaStatus;
 use leafsign_testkit::cluster::{Node, wait_until};

@@ -6,28 +6,29 @@
 mod plan;
 mod progress;
 
-use std::collections::BTreeMap;
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
-use leafsign_ledger::reservations::StoreLayout;
-use leafsign_protocol::operator::{MoveOptions, OperatorRequest};
+use anyhow::{bail, ensure};
+use leafsign_ledger::layout_change::{OUTDATED_COMMAND, Step};
+use leafsign_protocol::operator::OperatorRequest;
 use leafsign_protocol::{Appended, REMOVED_ADDRESS, ReplicaChange, Slot, SlotSet};
 
-use self::plan::{Step, plan_steps};
+use self::plan::{Origin, Plan};
 use self::progress::{Observation, wait_for_cluster};
 use super::init::{find_output_directory, print_report};
 use crate::GlobalOptions;
 use crate::deployment::{
-    Changes, HeadPlacement, Spec, change_slots, read_ledger_addresses, write_deployment,
-    write_new_nodes,
+    Changes, HeadPlacement, Spec, read_ledger_addresses, write_deployment, write_new_nodes,
 };
 use crate::operator::{Operator, OperatorOptions};
 use crate::output::{print_result, quote_path};
 
 /// Just after an upgrade, a replica may not have a connected signer's report yet.
 const RELEASE_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A replica whose removal is cancelled reports within this time that it is ready, unless it has a fault.
+const READINESS_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -43,6 +44,7 @@ pub struct Args {
 
 pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     let (spec, directory) = (Spec::load(&args.spec)?, find_output_directory(&args.operator)?);
+    let _lock = (!args.dry_run).then(|| lock_directory(directory)).transpose()?;
     let operator = args.operator.connect().await?;
     let recorded_addresses = read_ledger_addresses(directory)?;
     operator.add_addresses(&recorded_addresses);
@@ -51,19 +53,31 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         (check_releases(observation).is_err() && Instant::now() < deadline)
             .then(|| "not every node reports this release".to_owned())
     };
-    check_releases(&wait_for_cluster(&operator, describe_upgrade).await?)?;
+    let observation = wait_for_cluster(&operator, describe_upgrade).await?;
+    check_releases(&observation)?;
+    if !args.dry_run {
+        cancel_earlier_change(&operator, &observation).await?;
+    }
     let urls = &spec.get_store_layout().record_urls;
     // A leaving replica's address may return in the spec, and then needs a new slot.
-    let first =
-        wait_for_cluster(&operator, |it| it.describe_pending_work(SlotSet::default(), urls))
-            .await?;
+    let describe_pending_work = |observation: &Observation| {
+        let addresses = list_present_addresses(&operator, observation, &recorded_addresses);
+        let is_kept = |address: &String| spec.ledgers.iter().any(|node| node.address == *address);
+        observation.describe_pending_work(SlotSet::from_flags(addresses.iter().map(is_kept)), urls)
+    };
+    let first = wait_for_cluster(&operator, describe_pending_work).await?;
     let present_addresses = list_present_addresses(&operator, &first, &recorded_addresses);
     let heads = HeadPlacement::load(directory)?
         .unwrap_or_default()
         .with_other_stores(HeadPlacement::from_status(&first.leader));
-    let spec = spec.with_slots(change_slots, &present_addresses)?.with_heads(&heads)?;
-    let (target, target_slots) = (spec.get_store_layout(), spec.get_slots());
-    let steps = plan_change(&first, &target)?;
+    let origin = Origin {
+        state: first.get_state(),
+        addresses: &present_addresses,
+        regions: &first.leader.regions.0,
+        heads: &heads,
+    };
+    let Plan { spec, planner, steps } = origin.plan_change(&spec)?;
+    let target_slots = spec.get_slots();
     let descriptions = Vec::from_iter(steps.iter().map(|step| describe_step(step, &spec)));
     if args.dry_run {
         print_result(options, &serde_json::json!({ "steps": descriptions }), |_| {
@@ -71,9 +85,6 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         })?;
         return Ok(());
     }
-    // The replicas would refuse only the first step, after the new nodes have their certificates.
-    operator
-        .check_rights(&OperatorRequest::ChangeReplicas(ReplicaChange::Remove { slot: Slot(0) }))?;
     eprintln!("{}", format_plan(&descriptions));
 
     let addresses =
@@ -84,11 +95,23 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     operator.add_addresses(&addresses);
     wait_for_new_replicas(&operator, &spec, directory, added_slots).await?;
     loop {
-        let observation =
-            wait_for_cluster(&operator, |it| it.describe_pending_work(target_slots, urls)).await?;
-        let Some(step) = plan_change(&observation, &target)?.into_iter().next() else { break };
+        let plan_steps = |it: &Observation| planner.plan_steps(&it.get_state(), SlotSet::default());
+        // The plan was possible, so a refusal comes from a fault, which may end.
+        let describe_wait = |it: &Observation| {
+            (it.describe_pending_work(target_slots, urls))
+                .or_else(|| it.describe_addition(target_slots))
+                .or_else(|| plan_steps(it).err())
+        };
+        let observation = wait_for_cluster(&operator, describe_wait).await?;
+        let Some(step) = plan_steps(&observation).map_err(anyhow::Error::msg)?.into_iter().next()
+        else {
+            break;
+        };
         eprintln!("{}", describe_step(&step, &spec));
-        run_step(&operator, &step, &addresses, observation.get_state().ready_slots).await?;
+        if let Some(request) = planner.create_request(&step, &addresses) {
+            send_request(&operator, &request).await?;
+        }
+        wait_for_step(&operator, &step, observation.get_state().ready_slots, target_slots).await?;
     }
 
     let mut report = write_deployment(
@@ -107,13 +130,37 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     print_report(&spec, directory, &report, &next_steps, options)
 }
 
-fn plan_change(observation: &Observation, target: &StoreLayout) -> anyhow::Result<Vec<Step>> {
-    let state = observation.get_state();
-    // An existing layout may have the flaw, and must not keep the operator from adding signers.
-    let is_unchanged = state.layout.is_equivalent(target)
-        && state.layout.get_slots().iter().eq(target.get_slots().iter());
-    let check = if is_unchanged { Ok(()) } else { target.check_head_placement() };
-    check.and_then(|()| plan_steps(state, target)).map_err(anyhow::Error::msg).context("refused")
+/// Two runs would each remove what the other adds. The lock ends with the returned file.
+fn lock_directory(directory: &Path) -> anyhow::Result<File> {
+    let file = File::open(directory)?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!(
+            "another `leafsign cluster apply` runs in {}; wait for it, or stop it",
+            quote_path(directory)
+        ),
+        result => Ok(result.map(|()| file)?),
+    }
+}
+
+/// Ends what an earlier run has requested and the leader can still undo. The plan repeats it if the spec
+/// needs it, and a delayed request of that run is refused.
+async fn cancel_earlier_change(operator: &Operator, before: &Observation) -> anyhow::Result<()> {
+    let request = OperatorRequest::ChangeReplicas(ReplicaChange::Cancel, Appended(None));
+    // The replicas would refuse only the first step, after the new nodes have their certificates.
+    operator.check_rights(&request)?;
+    if before.leader.cluster_version < 6 {
+        return Ok(());
+    }
+    send_request(operator, &request).await?;
+    let Some(slot) = before.membership.leaving_slot else { return Ok(()) };
+    let deadline = Instant::now() + READINESS_REPORT_TIMEOUT;
+    let describe_wait = |observation: &Observation| {
+        let is_awaited = observation.get_slots().contains(slot)
+            && !observation.get_state().ready_slots.contains(slot)
+            && !observation.leader.missing_replicas.contains(&slot);
+        (is_awaited && Instant::now() < deadline).then(|| format!("{slot} is not ready"))
+    };
+    wait_for_cluster(operator, describe_wait).await.map(drop)
 }
 
 /// An earlier release cannot follow a change.
@@ -127,7 +174,7 @@ fn check_releases(Observation { leader, statuses, .. }: &Observation) -> anyhow:
     if let Some((signer, _)) =
         signers.find(|(signer, it)| signer.is_connected && it.address.is_none())
     {
-        anyhow::bail!(
+        bail!(
             "nothing was changed: {} runs an earlier release. Upgrade every signer first",
             signer.name
         );
@@ -198,43 +245,50 @@ async fn wait_for_new_replicas(
     Ok(())
 }
 
-/// Returns once the step is finished, and those of `ready_slots` that remain are ready again.
-async fn run_step(
+/// Also repeats `request` if a replica that lags has taken it for a copy of an earlier one.
+async fn send_request(operator: &Operator, request: &OperatorRequest) -> anyhow::Result<()> {
+    let deadline = Instant::now() + operator.timeout;
+    loop {
+        match operator.call_cluster_again(|| request.clone()).await {
+            Err(error)
+                if error.to_string().ends_with(OUTDATED_COMMAND) && Instant::now() < deadline => {}
+            result => return result.map(drop),
+        }
+    }
+}
+
+/// Returns once `step` is finished, and after a move once `ready_slots` are ready again. The wait for a move
+/// also ends at the loss of a replica that `target_slots` lacks.
+async fn wait_for_step(
     operator: &Operator,
     step: &Step,
-    addresses: &[String],
     ready_slots: SlotSet,
+    target_slots: SlotSet,
 ) -> anyhow::Result<()> {
-    let request = match step.clone() {
-        Step::MoveStores(layout) => {
-            let (slots, StoreLayout { record_urls, head_urls }) =
-                (Appended(Some(layout.get_slots())), layout);
-            let find_index = |url| record_urls.iter().position(|other| other == url).unwrap_or(0);
-            let head_stores = head_urls.iter().map(find_index).collect();
-            let options = Appended(MoveOptions { head_stores, are_stores_lost: false, slots });
-            OperatorRequest::MoveStores { urls: record_urls, options }
-        }
-        Step::AddReplica { slot, head_url } => {
-            let slots = SlotSet::from_addresses(addresses).iter();
-            let addresses =
-                BTreeMap::from_iter(slots.map(|it| (it, addresses[usize::from(it.0)].clone())));
-            OperatorRequest::ChangeReplicas(ReplicaChange::Add { slot, head_url, addresses })
-        }
-        Step::RemoveReplica(slot) => {
-            OperatorRequest::ChangeReplicas(ReplicaChange::Remove { slot })
-        }
-    };
-    operator.call_cluster_again(|| request.clone()).await?;
     let describe_wait = |observation: &Observation| {
         let (state, slots) = (observation.get_state(), observation.get_slots());
-        let (is_logged, awaited_slots) = match step {
-            Step::MoveStores(layout) => (state.layout.is_equivalent(layout), ready_slots),
-            Step::AddReplica { slot, .. } => (slots.contains(*slot), SlotSet::from_iter([*slot])),
-            Step::RemoveReplica(slot) => (!slots.contains(*slot), SlotSet::default()),
+        let pending_move = observation.describe_move(&state.layout.record_urls);
+        let (pending_work, is_logged, awaited_slots) = match step {
+            Step::MoveStores(_) | Step::FinishMove
+                if observation.has_lost_leaving_replica(target_slots) =>
+            {
+                return None;
+            }
+            Step::MoveStores(layout) => {
+                (pending_move, state.layout.is_equivalent(layout), ready_slots)
+            }
+            Step::FinishMove => (pending_move, true, ready_slots),
+            Step::AddReplica { slot, .. } => {
+                let added_slots = SlotSet::from_iter([*slot]);
+                (observation.describe_addition(added_slots), slots.contains(*slot), added_slots)
+            }
+            Step::RemoveReplica(slot) => {
+                (observation.describe_removal(), !slots.contains(*slot), SlotSet::default())
+            }
         };
         let unready_slot =
             awaited_slots.iter().find(|it| slots.contains(*it) && !state.ready_slots.contains(*it));
-        (observation.describe_pending_work(awaited_slots, &state.layout.record_urls))
+        pending_work
             .or_else(|| (!is_logged).then(|| "the leader has not applied the step".into()))
             .or_else(|| unready_slot.map(|slot| observation.describe_catch_up(slot)))
     };

@@ -1,210 +1,110 @@
-//! Orders the steps from a cluster's replicas and stores to those of a spec. A pure function, so a
-//! rerun continues wherever the cluster is.
+//! Chooses the new ledgers' slots together with the order of the steps.
+//!
+//! The log takes new slots only in ascending order, and a ledger's certificate names its slot. So the
+//! steps are ordered first, and the slots are numbered by that order.
 
-use std::fmt;
+use std::collections::BTreeSet;
 
+use anyhow::{Context, anyhow, ensure};
+use leafsign_ledger::consensus::Regions;
+use leafsign_ledger::layout_change::{LayoutState, Planner, Step};
 use leafsign_ledger::reservations::{StoreLayout, compute_store_id};
-use leafsign_protocol::{Slot, SlotSet};
+use leafsign_protocol::{REMOVED_ADDRESS, Slot, SlotSet};
 
-/// A head moves only while the other replicas are a majority.
-const MIN_TRANSFER_REPLICA_COUNT: usize = 3;
+use crate::deployment::{HeadPlacement, Spec, change_slots};
 
-#[derive(Clone, Debug, Eq, PartialEq)]
-pub enum Step {
-    MoveStores(StoreLayout),
-    AddReplica { slot: Slot, head_url: String },
-    RemoveReplica(Slot),
+/// A cluster before a change.
+pub struct Origin<'a> {
+    pub state: LayoutState,
+    /// By slot, of the log's replicas and of those that an earlier run meant to add.
+    pub addresses: &'a [String],
+    /// By slot, as the leader knows them.
+    pub regions: &'a [String],
+    pub heads: &'a HeadPlacement,
 }
 
-/// A cluster between two steps.
-#[derive(Clone, Debug)]
-pub struct ClusterState {
-    pub layout: StoreLayout,
-    pub ready_slots: SlotSet,
+pub struct Plan {
+    /// With its final slots.
+    pub spec: Spec,
+    pub planner: Planner,
+    pub steps: Vec<Step>,
 }
 
-/// Returns the steps that lead to `target`, or why one of them would be refused.
-pub fn plan_steps(mut state: ClusterState, target: &StoreLayout) -> Result<Vec<Step>, String> {
-    let mut steps = Vec::new();
-    while let Some((step, layout)) = state.choose_step(target)? {
-        if let Step::AddReplica { slot, .. } = step {
-            state.ready_slots = state.ready_slots.with_slot(slot);
-        }
-        state.layout = layout;
-        steps.push(step);
-    }
-    Ok(steps)
-}
-
-impl ClusterState {
-    /// Returns the first step that is possible, with its result. Replicas that are down go first, since
-    /// they weaken every majority and block a move. An addition precedes the removal that it replaces.
-    fn choose_step(&self, target: &StoreLayout) -> Result<Option<(Step, StoreLayout)>, String> {
-        let (slots, target_slots) = (self.layout.get_slots(), target.get_slots());
-        let removed_slots = slots.iter().filter(|slot| !target_slots.contains(*slot));
-        let list_removals = |is_ready: bool| {
-            let slots =
-                removed_slots.clone().filter(move |it| self.ready_slots.contains(*it) == is_ready);
-            slots.map(|slot| {
-                Ok((Step::RemoveReplica(slot), self.layout.remove_replica(slot, self.ready_slots)?))
-            })
+impl Origin<'_> {
+    /// Keeps the slots that an earlier run has given out, unless only new ones allow a safe order.
+    pub fn plan_change(&self, spec: &Spec) -> anyhow::Result<Plan> {
+        let slots = self.state.get_slots();
+        let keep_logged = |(slot, address): (u8, &String)| match slots.contains(Slot(slot)) {
+            true => address.clone(),
+            false => REMOVED_ADDRESS.to_owned(),
         };
-        let has_surplus = slots.len() > target_slots.len();
-        let is_moved = self.layout.is_equivalent(target);
-        let removes_first = has_surplus && (is_moved || slots.len() > MIN_TRANSFER_REPLICA_COUNT);
-        let added_slot = target_slots.iter().find(|slot| !slots.contains(*slot));
-        let mut candidates = Vec::from_iter(list_removals(false));
-        candidates.extend(list_removals(true).filter(|_| removes_first));
-        candidates.extend((!is_moved).then(|| self.plan_move(target)));
-        // A head outside its final store would have to move again.
-        if is_moved || slots.len() < MIN_TRANSFER_REPLICA_COUNT {
-            candidates.extend(added_slot.map(|slot| self.plan_addition(slot, target)));
+        let logged_addresses = Vec::from_iter((0..=u8::MAX).zip(self.addresses).map(keep_logged));
+        self.plan_with_addresses(spec, self.addresses)
+            .or_else(|error| self.plan_with_addresses(spec, &logged_addresses).map_err(|_| error))
+    }
+
+    /// Each ledger of `spec` that `addresses` has keeps that slot.
+    fn plan_with_addresses(&self, spec: &Spec, addresses: &[String]) -> anyhow::Result<Plan> {
+        if spec.has_stated_slots()
+            && let Ok(plan) = self.create_plan(spec, addresses, false)
+        {
+            return Ok(plan);
         }
-        candidates.extend(list_removals(true).filter(|_| is_moved));
-        let index = candidates.iter().position(Result::is_ok).unwrap_or(0);
-        candidates.into_iter().nth(index).transpose()
-    }
-
-    fn plan_addition(
-        &self,
-        slot: Slot,
-        target: &StoreLayout,
-    ) -> Result<(Step, StoreLayout), String> {
-        let final_url = target.find_head_url(slot).filter(|url| self.layout.has_record_store(url));
-        let head_url = final_url.unwrap_or_else(|| find_least_used_store(&self.layout)).clone();
-        let layout = self.layout.add_replica(slot, &head_url)?;
-        Ok((Step::AddReplica { slot, head_url }, layout))
-    }
-
-    /// A replica that leaves later keeps its store if `target` has that one.
-    fn plan_move(&self, target: &StoreLayout) -> Result<(Step, StoreLayout), String> {
-        let slots = self.layout.get_slots();
-        let unready_slots =
-            SlotSet::from_iter(slots.iter().filter(|it| !self.ready_slots.contains(*it)));
-        if !unready_slots.is_empty() {
-            return Err(format!(
-                "a move of the stores needs every replica; repair or remove {unready_slots} first"
-            ));
-        }
-        let can_transfer = slots.len() >= MIN_TRANSFER_REPLICA_COUNT;
-        let choose_url = |index: usize| {
-            let present_url = self.layout.find_head_url(Slot(index as u8))?;
-            let final_url = target.find_head_url(Slot(index as u8)).filter(|_| can_transfer);
-            let mut urls = target.record_urls.iter();
-            final_url.or(urls.find(|url| is_same_store(url, present_url))).cloned()
-        };
-        let head_urls =
-            (0..slots.get_end()).map(|index| choose_url(index).unwrap_or_default()).collect();
-        let mut layout = StoreLayout { record_urls: target.record_urls.clone(), head_urls };
-        let placed_slots = layout.get_slots();
-        for slot in slots.iter().filter(|slot| !placed_slots.contains(*slot)) {
-            layout.head_urls[usize::from(slot.0)] = find_least_used_store(&layout).clone();
-        }
-        if !can_transfer && (placed_slots != slots || layout.is_equivalent(&self.layout)) {
-            return Err(format!(
-                "a head moves to another store only in a cluster of {MIN_TRANSFER_REPLICA_COUNT} or more replicas; \
-                 keep its store, or add replicas first"
-            ));
-        }
-        layout.check_head_placement()?;
-        Ok((Step::MoveStores(layout.clone()), layout))
-    }
-}
-
-fn is_same_store(url: &str, other_url: &str) -> bool {
-    compute_store_id(url) == compute_store_id(other_url)
-}
-
-fn find_least_used_store(layout: &StoreLayout) -> &String {
-    let count_heads =
-        |url: &&String| layout.list_head_urls().filter(|it| is_same_store(it, url)).count();
-    layout.record_urls.iter().min_by_key(count_heads).expect("a layout has a store")
-}
-
-impl fmt::Display for Step {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::MoveStores(layout) => {
-                write!(formatter, "move to the stores {}", layout.record_urls.join(", "))
-            }
-            Self::AddReplica { slot, head_url } => {
-                write!(formatter, "add {slot}, with its head in {head_url}")
-            }
-            Self::RemoveReplica(slot) => write!(formatter, "remove {slot}"),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Each letter is a store. `heads` has one by slot, and `-` for a removed slot.
-    fn parse_layout((stores, heads): (&str, &str)) -> StoreLayout {
-        let format_url = |name| if name == '-' { String::new() } else { format!("file:///{name}") };
-        StoreLayout {
-            record_urls: stores.chars().map(format_url).collect(),
-            head_urls: heads.chars().map(format_url).collect(),
-        }
-    }
-
-    fn plan(
-        present: (&str, &str),
-        down_slots: &[u8],
-        target: (&str, &str),
-    ) -> Result<String, String> {
-        let layout = parse_layout(present);
-        let ready_slots =
-            down_slots.iter().copied().map(Slot).fold(layout.get_slots(), SlotSet::without_slot);
-        let steps = plan_steps(ClusterState { layout, ready_slots }, &parse_layout(target))?;
-        let format_step = |step: &Step| match step {
-            Step::MoveStores(_) => "move".to_owned(),
-            Step::AddReplica { slot, .. } => format!("+{}", slot.0),
-            Step::RemoveReplica(slot) => format!("-{}", slot.0),
-        };
-        Ok(Vec::from_iter(steps.iter().map(format_step)).join(" "))
-    }
-
-    const THREE: (&str, &str) = ("abc", "abc");
-    const SIX: (&str, &str) = ("abcdef", "abcdef");
-
-    #[test]
-    fn moves_the_stores_before_a_growth_and_after_a_shrinkage() {
-        assert_eq!(plan(THREE, &[], THREE).unwrap(), "");
-        assert_eq!(plan(THREE, &[], SIX).unwrap(), "move +3 +4 +5");
-        assert_eq!(plan(SIX, &[], ("abc", "abc---")).unwrap(), "-3 -4 -5 move");
-    }
-
-    #[test]
-    fn alternates_additions_and_removals_within_seven_replicas() {
-        assert_eq!(plan(SIX, &[], ("abcdgh", "abcd--gh")).unwrap(), "move +6 -4 +7 -5");
-        assert_eq!(plan(("abcdefg", "abcdefg"), &[], ("abcdefg", "-bcdefga")).unwrap(), "-0 +7");
-    }
-
-    #[test]
-    fn removes_a_lost_region_first() {
-        assert_eq!(plan(THREE, &[2], ("abd", "ab-d")).unwrap(), "-2 move +3");
-        assert_eq!(plan(SIX, &[4, 5], ("abcdgh", "abcd--gh")).unwrap(), "-4 -5 move +6 +7");
-    }
-
-    #[test]
-    fn moves_a_head_only_with_three_replicas() {
-        assert_eq!(plan(("a", "a"), &[], ("bcd", "bcd")).unwrap(), "+1 +2 move");
-        assert_eq!(plan(THREE, &[], ("d", "d--")).unwrap(), "move -1 -2");
-        assert!(plan(("a", "a"), &[], ("b", "b")).unwrap_err().contains("3 or more replicas"));
-    }
-
-    #[test]
-    fn never_gives_one_store_most_heads() {
-        assert_eq!(plan(("abc", "abcabc"), &[], ("abc", "a---bc")).unwrap(), "-1 -2 -3");
-        assert_eq!(plan(("abc", "abcabc"), &[], ("abc", "a--ab-c")).unwrap(), "-1 -2 +6 -5");
-    }
-
-    #[test]
-    fn refuses_to_lose_the_majority_or_to_move_without_a_replica() {
-        assert!(
-            plan(THREE, &[1], ("abc", "ab-")).unwrap_err().contains("repair or remove ledger-1")
+        let draft = self.create_plan(spec, addresses, true)?;
+        ensure!(
+            !spec.has_stated_slots(),
+            "refused: the new ledgers must be added in another order than that of their slots; remove every \
+             `slot` from the spec"
         );
-        assert!(plan(THREE, &[1], SIX).unwrap_err().contains("needs every replica"));
+        let draft_addresses = draft.spec.list_ledger_addresses();
+        let new_addresses = draft.steps.iter().filter_map(|step| match step {
+            Step::AddReplica { slot, .. } if usize::from(slot.0) >= addresses.len() => {
+                Some(&draft_addresses[usize::from(slot.0)])
+            }
+            _ => None,
+        });
+        self.create_plan(
+            spec,
+            &Vec::from_iter(addresses.iter().chain(new_addresses).cloned()),
+            false,
+        )
+    }
+
+    /// With `may_reorder`, the steps may add the ledgers that `addresses` lacks in any order.
+    fn create_plan(
+        &self,
+        spec: &Spec,
+        addresses: &[String],
+        may_reorder: bool,
+    ) -> anyhow::Result<Plan> {
+        let spec = spec.with_slots(change_slots, addresses)?.with_heads(self.heads)?;
+        let new_slots = spec.get_slots().iter().filter(|it| usize::from(it.0) >= addresses.len());
+        let provisional_slots = SlotSet::from_iter(new_slots.filter(|_| may_reorder));
+        let target = spec.get_store_layout();
+        let regions = self.merge_regions(&target, &spec.list_ledger_regions());
+        let planner = Planner::new(target, regions);
+        let steps = planner.plan_steps(&self.state, provisional_slots);
+        Ok(Plan { steps: steps.map_err(|cause| anyhow!(cause)).context("refused")?, spec, planner })
+    }
+
+    /// A leaving replica whose region the leader does not know is in the region of its head's store.
+    fn merge_regions(&self, target: &StoreLayout, target_regions: &[String]) -> Regions {
+        let mut regions = Regions::from_names(target_regions);
+        regions.add_missing(&Regions::from_names(self.regions));
+        let find_store_region = |url: &String| {
+            let heads = target.head_urls.iter().zip(target_regions).filter(|(head_url, _)| {
+                !head_url.is_empty() && compute_store_id(head_url) == compute_store_id(url)
+            });
+            let mut names = BTreeSet::from_iter(heads.map(|(_, name)| name.clone()));
+            names.pop_first().filter(|_| names.is_empty())
+        };
+        let mut names = regions.list_names();
+        names.resize(names.len().max(self.state.layout.head_urls.len()), String::new());
+        for (name, url) in names.iter_mut().zip(&self.state.layout.head_urls) {
+            if name.is_empty() {
+                *name = find_store_region(url).unwrap_or_default();
+            }
+        }
+        Regions::from_names(&names)
     }
 }

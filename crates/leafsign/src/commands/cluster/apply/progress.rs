@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
-use leafsign_ledger::reservations::{StoreLayout, compute_store_ids};
+use leafsign_ledger::layout_change::LayoutState;
+use leafsign_ledger::reservations::compute_store_ids;
 use leafsign_protocol::operator::{ReplicaStatus, Role};
 use leafsign_protocol::{MembershipStatus, Slot, SlotSet};
 
-use super::plan::ClusterState;
 use crate::operator::Operator;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -29,15 +29,8 @@ impl Observation {
         Some(Self { membership: leader.membership.0.clone().unwrap_or_default(), leader, statuses })
     }
 
-    pub fn get_state(&self) -> ClusterState {
-        let list_urls = || self.leader.stores.iter().map(|store| store.url.clone()).collect();
-        let record_urls = self.find_destination_urls().cloned().unwrap_or_else(list_urls);
-        let is_full_copy =
-            |slot: &Slot| self.leader.full_copies.0.iter().flatten().any(|it| it == slot);
-        ClusterState {
-            layout: StoreLayout { record_urls, head_urls: self.membership.head_urls.clone() },
-            ready_slots: self.leader.voting_replicas.iter().copied().filter(is_full_copy).collect(),
-        }
+    pub fn get_state(&self) -> LayoutState {
+        LayoutState::from_statuses(&self.leader, self.statuses.iter())
     }
 
     pub fn get_slots(&self) -> SlotSet {
@@ -48,31 +41,37 @@ impl Observation {
         self.statuses.iter().find(|status| status.id.slot == slot)
     }
 
-    /// Describes what the leaders still do by themselves. Only a replica of `target_slots` is awaited,
-    /// since the plan removes the others. Likewise the plan replaces a move to other stores than `target_urls`.
+    pub fn describe_removal(&self) -> Option<String> {
+        self.membership.leaving_slot.map(|slot| format!("{slot} is handing its work over"))
+    }
+
+    /// Describes an unfinished move to `target_urls`. The plan replaces one to other stores.
+    pub fn describe_move(&self, target_urls: &[String]) -> Option<String> {
+        let urls = self.find_destination_urls()?;
+        (compute_store_ids(urls) == compute_store_ids(target_urls)).then(|| {
+            format!("the record and the heads are moving; {} vote", self.get_state().ready_slots)
+        })
+    }
+
+    /// Describes an unfinished addition of one of `target_slots`. The plan removes any other.
+    pub fn describe_addition(&self, target_slots: SlotSet) -> Option<String> {
+        let slot = self.get_state().joining_slot.filter(|slot| target_slots.contains(*slot))?;
+        Some(self.describe_catch_up(slot))
+    }
+
+    /// Returns whether the leader misses a replica that `target_slots` lacks. A move waits for its removal.
+    pub fn has_lost_leaving_replica(&self, target_slots: SlotSet) -> bool {
+        self.leader.missing_replicas.iter().any(|slot| !target_slots.contains(*slot))
+    }
+
+    /// Describes the removal or the move that the leaders finish by themselves, and that a plan must await.
     pub fn describe_pending_work(
         &self,
         target_slots: SlotSet,
         target_urls: &[String],
     ) -> Option<String> {
-        let (slots, MembershipStatus { voter_slots, leaving_slot, .. }) =
-            (self.get_slots(), &self.membership);
-        if let Some(slot) = leaving_slot {
-            return Some(format!("{slot} is handing its work over"));
-        }
-        if self
-            .find_destination_urls()
-            .is_some_and(|urls| compute_store_ids(urls) == compute_store_ids(target_urls))
-        {
-            return Some(format!(
-                "the record and the heads are moving; {} vote",
-                self.get_state().ready_slots
-            ));
-        }
-        let mut joining_slots = slots.iter().filter(|slot| !voter_slots.contains(*slot));
-        joining_slots
-            .find(|slot| target_slots.contains(*slot))
-            .map(|slot| self.describe_catch_up(slot))
+        let is_blocked = self.has_lost_leaving_replica(target_slots);
+        self.describe_removal().or_else(|| self.describe_move(target_urls).filter(|_| !is_blocked))
     }
 
     fn find_destination_urls(&self) -> Option<&Vec<String>> {

@@ -303,6 +303,7 @@ pub(super) mod tests {
             generation: Default::default(),
             membership: Default::default(),
             key_encryption: Default::default(),
+            pending_move: Default::default(),
             regions: Default::default(),
             store_min_latencies_us: Default::default(),
         };

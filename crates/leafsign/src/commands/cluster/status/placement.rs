@@ -62,10 +62,6 @@ fn find_layout(statuses: &[&ReplicaStatus], replica_count: usize) -> Option<Stor
 /// Returns a warning if the keys depend on one store.
 pub fn describe_placement(statuses: &[&ReplicaStatus], replica_count: usize) -> Option<String> {
     let first = statuses.first()?;
-    // The heads move one at a time, so a move passes through any placement.
-    if first.head.0.as_ref().is_some_and(|head| head.destination_urls.is_some()) {
-        return None;
-    }
     if first.stores.len() == 1 {
         return Some(
             "the ledger has a single reservation store. Its loss costs every key most of its leaves, even with \
