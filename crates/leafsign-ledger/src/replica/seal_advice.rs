@@ -55,7 +55,8 @@ impl Replica {
         };
         let stores = self.stores.list_statuses(|_| StoreState::Current).into_iter();
         let unavailable = stores.filter(|store| store.state == StoreState::Unavailable);
-        let has_records = self.stores.has_valid_quorum(self.stores.get_records().get_membership());
+        let has_records =
+            self.stores.has_valid_quorum(self.stores.get_records().get_membership(), 0);
         let is_head_lost =
             |slot: &Slot| has_records && self.find_voter_fault(*slot) == VoterFault::HeadLost;
         let advice = SealAdvice {

@@ -296,13 +296,23 @@ impl Stores {
         self.records.has_quorum(|store_id| read.clone().any(|(id, _)| id == store_id))
     }
 
-    /// Returns whether a quorum of `membership` answers, and holds this cluster's record.
-    pub fn has_valid_quorum(&self, membership: &StoreMembership) -> bool {
-        membership.has_quorum(|member| {
-            self.list_valid_records().any(|(object, record)| {
-                (record.store_id, record.nonce) == (member.store_id, member.nonce)
-                    && object.get_error().is_none()
-            })
+    /// Returns whether a quorum of `membership` answers, and holds this cluster's record, by the
+    /// observations from `min_sequence` on.
+    pub fn has_valid_quorum(&self, membership: &StoreMembership, min_sequence: u64) -> bool {
+        membership.has_quorum(|member| self.holds_record(member, min_sequence))
+    }
+
+    /// Returns whether `membership` would lack a quorum even if each store that has not answered since
+    /// `min_sequence` held its record.
+    pub fn is_quorum_lost(&self, membership: &StoreMembership, min_sequence: u64) -> bool {
+        !membership.has_quorum(|member| {
+            let mut objects = self.records.list_objects(&self.objects);
+            self.holds_record(member, min_sequence)
+                || objects.any(|(store_id, object)| {
+                    store_id == member.store_id
+                        && object.get_sequence() < min_sequence
+                        && object.get_error().is_none()
+                })
         })
     }
 
@@ -354,6 +364,9 @@ impl Stores {
                     (StoreState::Unavailable, Some(describe_unusable(object.get_content())))
                 }
                 (_, RecordState::Empty) => (StoreState::Empty, None),
+                (_, RecordState::Valid(record)) if self.is_refill_unaccepted(record) => {
+                    (StoreState::Empty, None)
+                }
                 (_, RecordState::Moved(_)) => (StoreState::Moved, None),
                 (_, RecordState::Valid(record)) if !record.is_member() => (StoreState::Stale, None),
                 (_, RecordState::Valid(record)) => (assess_record(record), None),
@@ -458,6 +471,20 @@ impl Stores {
                 if head.vote.term.epoch <= self.log_epoch);
         let new_head = Head { origin, store_id, id, ..Head::default() };
         self.mover.advance_move(now, &mut self.objects, may_transfer, new_head)
+    }
+
+    fn holds_record(&self, member: &StoreMember, min_sequence: u64) -> bool {
+        self.list_valid_records().any(|(object, record)| {
+            (record.store_id, record.nonce) == (member.store_id, member.nonce)
+                && object.get_error().is_none()
+                && object.get_sequence() >= min_sequence
+        })
+    }
+
+    /// Returns whether `record` replaces a lost one, which a joint membership still counts.
+    fn is_refill_unaccepted(&self, record: &StoreRecord) -> bool {
+        let mut previous_stores = self.records.get_membership().previous_stores.iter();
+        previous_stores.any(|it| it.store_id == record.store_id && it.nonce != record.nonce)
     }
 
     /// Only a store that an operator has given the record gets a head (S9).

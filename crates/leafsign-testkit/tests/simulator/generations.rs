@@ -406,8 +406,7 @@ fn refuses_records_whose_ceilings_are_below_those_of_the_data() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a refill hides the loss of most records")]
-fn known_issue_refuses_a_refill_right_after_the_loss_of_most_records() {
+fn refuses_a_refill_right_after_the_loss_of_most_records() {
     assert_passes(&create_settings(), |world| {
         sign(world, MAIN_KEY)?;
         world.delete_object(NodeId::Store(0), ObjectName::Record);
@@ -423,7 +422,7 @@ fn known_issue_refuses_a_refill_right_after_the_loss_of_most_records() {
         wait_for_seal(world)?;
         start_generation(world)?;
         sign(world, MAIN_KEY)?;
-        assert!(shows_empty_store, "known issue: a refill hides the loss of most records");
+        assert!(shows_empty_store, "the status hides the loss of most records");
         assert_refused(first_reply, "--generation");
         Ok(())
     });

@@ -2,7 +2,7 @@
 
 use leafsign_ledger::reservations::ObjectName;
 use leafsign_protocol::mutants::Mutant;
-use leafsign_protocol::operator::{OperatorError, RecoveryPlan, RestoreRequest};
+use leafsign_protocol::operator::{OperatorError, RecoveryPlan, RestoreRequest, StoreState};
 use leafsign_testkit::simulator::{
     Cut, Fault, MAIN_KEY, NodeId, Property, Settings, StoreDegradation, World,
     create_refill_request, run_scenario,
@@ -310,5 +310,29 @@ fn catches_a_refill_that_keeps_the_identity_of_the_store() {
         refuse_record_writes_in(world, vec![1], 0);
         restore_on_intact_stores(world)?.expect_err("only store 1 is a member");
         Ok(())
+    });
+}
+
+#[test]
+fn reports_a_refill_whose_majority_is_lost_afterwards() {
+    assert_passes(&create_settings(), |world| {
+        world.delete_object(NodeId::Store(0), ObjectName::Record);
+        refuse_record_writes_in(world, vec![1], 3000);
+        let leader = world.find_leader().expect("a healthy cluster has a leader");
+        world.send_to_replica(leader, create_refill_request(false));
+        assert!(
+            world.run_until(2000, |world| count_steps(world, JOINT) > 0)?,
+            "no refill has started"
+        );
+        world.delete_object(NodeId::Store(1), ObjectName::Record);
+        world.run_for(8000)?;
+        for status in world.list_statuses() {
+            let empty_stores = status.stores.iter().filter(|it| it.state == StoreState::Empty);
+            assert_eq!(empty_stores.count(), 2, "{:?}", status.stores);
+        }
+        world.inject_fault(Fault::EraseDisks(world.list_stores()));
+        kill(world, world.list_nodes(), 100);
+        wait_for_seal(world)?;
+        start_generation(world).map(drop)
     });
 }

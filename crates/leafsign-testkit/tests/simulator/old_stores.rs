@@ -184,11 +184,11 @@ fn restore_on_the_abandoned_destination_of_a_move_reuses_no_leaf() {
 #[test]
 fn starts_a_generation_after_a_move_has_stalled_in_its_joint_membership() {
     assert_passes(&create_settings(), |world| {
+        crate::interrupted_moves::stall_change(world, 2, "stores.Joint", vec![1, 2], 1000)?;
         // The heads stay writable, and the records are not.
         for index in [1, 2] {
             world.delete_object(NodeId::Store(index), ObjectName::Record);
         }
-        world.inject_fault(Fault::MoveStores(2));
         world.run_for(2000)?;
         let counters = world.get_counters();
         assert!(counters.contains_key("stores.Joint") && !counters.contains_key("stores.Final"));

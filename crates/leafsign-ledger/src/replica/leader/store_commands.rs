@@ -76,10 +76,7 @@ impl StoreCommands {
             let cause = "a former store is not fenced yet; `leafsign cluster status` lists it";
             return refuse_command(entry, origin, cause);
         }
-        if !context.stores.has_valid_quorum(&placement.get_source_membership(state.header.epoch)) {
-            return refuse_command(entry, origin, NO_RECORD_MAJORITY);
-        }
-        let read_sequence = context.stores.get_objects().get_next_sequence();
+        let read_sequence = context.stores.request_record_reads();
         let deadline = entry.get_now().monotonic + OPERATOR_TIMEOUT;
         self.running =
             Some(StoreCommand { origin, deadline, read_sequence, destination, is_enrolled: false });
@@ -134,8 +131,15 @@ impl StoreCommands {
         let Some(placement) = find_applied_placement(entry.get_state(), context.summary) else {
             return;
         };
+        let source = placement.get_source_membership(entry.get_state().header.epoch);
         let result = if command.is_enrolled {
             (placement.change.is_none() && ceilings.is_complete()).then_some(Ok(()))
+        } else if !context.stores.has_valid_quorum(&source, command.read_sequence) {
+            // A read from before the command can precede the loss of a record.
+            context
+                .stores
+                .is_quorum_lost(&source, command.read_sequence)
+                .then(|| Err(NO_RECORD_MAJORITY.into()))
         } else if placement.can_start_change(ceilings.is_membership_accepted(placement)) {
             command.start_change(entry, context, placement, replicas).transpose()
         } else {
