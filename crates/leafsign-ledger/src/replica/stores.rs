@@ -15,7 +15,7 @@ use crate::reservations::{
     Content, Head, HeadEvent, HeadMover, HeadProxy, HeadSearch, HeadState, HeadUpdate, HeadWriter,
     MoveContext, Object, ObjectAddress, ObjectName, Objects, RecordFormat, RecordSet, RecordState,
     SealWrite, StoreLayout, StoreMember, StoreMembership, StorePlacement, StoreRecord, StoredHead,
-    compute_store_id, has_majority, resolve_url,
+    compute_store_id, resolve_url,
 };
 use crate::timing::{HEAD_READ_INTERVAL, IDLE_ENTRY_INTERVAL, STATUS_INTERVAL};
 
@@ -316,8 +316,8 @@ impl Stores {
         })
     }
 
-    /// Returns false if a majority of one set fails or is empty. Empty stores alone do not count: they
-    /// are empty for every replica.
+    /// Returns false if the stores that fail or are empty leave no majority of one set. Empty stores alone
+    /// do not count: they are empty for every replica.
     pub fn can_write_records(&self) -> bool {
         let objects = self.records.list_objects(&self.objects);
         let unusable = objects.clone().filter(|(store_id, object)| {
@@ -327,7 +327,7 @@ impl Stores {
         let is_unusable =
             |member: &StoreMember| unusable.clone().any(|(id, _)| id == member.store_id);
         objects.clone().all(|(_, object)| object.get_error().is_none())
-            || !self.records.get_membership().list_sets().any(|set| has_majority(set, is_unusable))
+            || self.records.get_membership().has_quorum(|member| !is_unusable(member))
     }
 
     pub fn list_valid_records(&self) -> impl Iterator<Item = (&Object, &StoreRecord)> {

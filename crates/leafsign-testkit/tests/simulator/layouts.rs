@@ -272,3 +272,30 @@ fn shows_limit_of_a_memory_fault_in_the_only_replica() {
     .filter_map(|report| report.violation);
     assert!(violations.any(|violation| violation.property == Property::LeafUniqueness));
 }
+
+#[test]
+fn leader_that_reaches_only_half_of_the_stores_hands_over() {
+    assert_passes(&create_six_settings(), |world| {
+        keep_signing(world, 1000)?;
+        let leader = rank_replicas(world)[0];
+        let stores = world.list_stores().into_iter().filter(|it| *it != get_own_store(leader));
+        cut_links(world, vec![leader], stores.take(3).collect(), Cut::Drop, 60_000);
+        let has_handed_over =
+            |world: &World| world.find_leader().is_some_and(|slot| NodeId::Replica(slot) != leader);
+        assert!(world.run_until(20_000, has_handed_over)?, "{leader:?} still leads");
+        assert_resumes(world)
+    });
+}
+
+#[test]
+fn recovers_by_a_generation_after_the_loss_of_half_of_the_stores() {
+    assert_passes(&create_six_settings(), |world| {
+        keep_signing(world, 500)?;
+        world.inject_fault(Fault::EraseDisks((0..3).map(NodeId::Store).collect()));
+        world.run_for(3000)?;
+        let advice = wait_for_seal(world)?;
+        assert!(advice.contains("--generation"), "{advice}");
+        start_generation(world)?;
+        keep_signing(world, 300)
+    });
+}

@@ -155,7 +155,7 @@ pub fn is_voting(statuses: &[&ReplicaStatus], slot: Slot) -> bool {
         && ready.all(|status| status.voting_replicas.contains(&slot))
 }
 
-/// Returns whether most `stores` fail, or the heads of most of the `replica_count` replicas.
+/// Returns whether at least half of the `stores` fail, or of the heads of the `replica_count` replicas.
 fn lacks_store_majority(
     statuses: &[&ReplicaStatus],
     stores: &[StoreStatus],
@@ -164,7 +164,13 @@ fn lacks_store_majority(
     let failed_stores =
         stores.iter().filter(|it| !matches!(it.state, StoreState::Current | StoreState::Stale));
     let head_errors = statuses.iter().filter_map(|status| status.head.0.as_ref()?.error.as_ref());
-    2 * failed_stores.count() > stores.len() || 2 * head_errors.count() > replica_count
+    leaves_no_majority(failed_stores.count(), stores.len())
+        || leaves_no_majority(head_errors.count(), replica_count)
+}
+
+/// With an even `total_count`, half of it is enough.
+fn leaves_no_majority(failed_count: usize, total_count: usize) -> bool {
+    failed_count > 0 && 2 * failed_count >= total_count
 }
 
 /// Returns advice if a TLS handshake with one of `replicas` has failed on a revoked certificate.
@@ -290,7 +296,7 @@ fn describe_empty_majority(stores: &[StoreStatus]) -> Option<String> {
          gives up most leaves of each key."
             .into()
     };
-    (2 * empty_urls.len() > stores.len()).then(|| {
+    leaves_no_majority(empty_urls.len(), stores.len()).then(|| {
         format!(
             "these stores have no record: {}. First check that each URL leads to the right server, and that each \
              server runs on its own disk. {last_remedy}",
@@ -336,6 +342,21 @@ mod tests {
                 })
             });
             let advice = ClusterStatus::combine(rows.collect()).advice.unwrap();
+            assert!(advice.contains(expected), "{advice}");
+        }
+    }
+
+    #[test]
+    fn advises_no_refill_if_half_of_the_stores_are_empty() {
+        for (empty_count, expected) in [(2, "refill-stores"), (3, "--generation")] {
+            let create_store = |index| StoreStatus {
+                url: format!("s3://store-{index}"),
+                state: if index < empty_count { StoreState::Empty } else { StoreState::Current },
+                error: None,
+                written_at_ms: None,
+                latency_us: None,
+            };
+            let advice = describe_store_fault(&Vec::from_iter((0..6).map(create_store))).unwrap();
             assert!(advice.contains(expected), "{advice}");
         }
     }
