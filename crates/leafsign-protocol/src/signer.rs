@@ -282,6 +282,8 @@ pub struct HeartbeatReply {
     pub details: Appended<Option<ReplyDetails>>,
     /// `None` from wire version 5, and while only the replica's configuration names any.
     pub replicas: Appended<Option<std::sync::Arc<crate::ReplicaSet>>>,
+    /// The voters of its log's latest membership, if `replicas` has one more. `None` from wire version 6.
+    pub voter_slots: Appended<Option<crate::SlotSet>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -93,6 +93,11 @@ impl SlotSet {
         2 * slots.into_iter().filter(|slot| self.contains(*slot)).count() > self.len()
     }
 
+    /// Returns whether this set has the slots of `other` except one, and no further slot.
+    pub fn lacks_one_of(&self, other: Self) -> bool {
+        self.len() + 1 == other.len() && self.iter().all(|slot| other.contains(slot))
+    }
+
     #[must_use]
     pub fn with_slot(mut self, slot: Slot) -> Self {
         self.bits[usize::from(slot.0 / 64)] |= 1 << (slot.0 % 64);

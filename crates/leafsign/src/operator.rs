@@ -35,6 +35,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// A wait that is shorter than this is not worth a message.
 const QUIET_PERIOD: Duration = Duration::from_secs(3);
 
+pub const MISSING_ADDRESS: &str = "`ledgers` has no address for it";
+
 /// Options of every command that reaches the replicas directly.
 #[derive(clap::Args)]
 pub struct OperatorOptions {
@@ -154,6 +156,13 @@ impl Operator {
         self.links.list_links().iter().map(|link| link.get_slot()).collect()
     }
 
+    /// Like [`Self::list_slots`], with the reported replicas that have no address. A restore takes its
+    /// replicas from the stores, which hold none.
+    fn list_known_slots(&self) -> Vec<Slot> {
+        let reported_slots = self.replicas.lock().slots;
+        self.list_slots().into_iter().fold(reported_slots, SlotSet::with_slot).iter().collect()
+    }
+
     pub fn find_address(&self, slot: Slot) -> Option<String> {
         Some(self.links.find_link(slot)?.get_address())
     }
@@ -197,7 +206,7 @@ impl Operator {
         request: OperatorRequest,
     ) -> Result<OperatorReply, CallError> {
         let Some(link) = self.links.find_link(slot) else {
-            return Err(CallError::Unreachable("`ledgers` has no address for it".into()));
+            return Err(CallError::Unreachable(MISSING_ADDRESS.into()));
         };
         let Some(connection_number) = link.get_connection_number() else {
             let cause = link.get_last_error().unwrap_or_else(|| "no answer".into());
@@ -329,10 +338,10 @@ impl Operator {
     /// Like [`Self::get_statuses`], with each slot. It asks again if a status shows other replicas.
     pub async fn get_slot_statuses(&self) -> Vec<(Slot, anyhow::Result<ReplicaStatus>)> {
         loop {
-            let slots = self.list_slots();
+            let slots = self.list_known_slots();
             let requests = slots.iter().map(async |slot| (*slot, self.get_status(*slot).await));
             let statuses = futures_util::future::join_all(requests).await;
-            if self.list_slots() == slots {
+            if self.list_known_slots() == slots {
                 return statuses;
             }
             self.wait_for_first_attempts().await;
@@ -341,6 +350,7 @@ impl Operator {
 
     async fn describe_failures(&self) -> String {
         let statuses = self.get_slot_statuses().await.into_iter();
+        let statuses = statuses.filter(|(slot, _)| self.find_address(*slot).is_some());
         let mut failures = Vec::from_iter(
             statuses.filter_map(|(slot, status)| Some(format!("{slot}: {}", status.err()?))),
         );

@@ -53,8 +53,7 @@ impl KnownReplicas {
         slots: impl Iterator<Item = Slot> + Clone,
     ) -> bool {
         let known_slots = self.get_slots();
-        let is_changing = known_slots.len() == voter_slots.len() + 1
-            && voter_slots.iter().all(|slot| known_slots.contains(slot));
+        let is_changing = voter_slots.lacks_one_of(known_slots);
         let sets = [known_slots, self.get_generation_slots()].into_iter();
         sets.chain(is_changing.then_some(voter_slots)).any(|set| set.has_majority(slots.clone()))
     }

@@ -83,6 +83,11 @@ impl Replica {
         }
     }
 
+    /// Returns the voters while one of the known replicas has no vote.
+    pub(super) fn find_changing_voter_slots(&self) -> Option<SlotSet> {
+        Some(self.get_voter_slots()).filter(|it| it.lacks_one_of(self.known_replicas.get_slots()))
+    }
+
     /// Returns whether `slots` could elect a leader, or run a cold start.
     pub(super) fn is_group_majority(&self, slots: impl Iterator<Item = Slot> + Clone) -> bool {
         self.known_replicas.is_group_majority(self.get_voter_slots(), slots)

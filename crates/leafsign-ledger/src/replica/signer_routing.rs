@@ -249,6 +249,7 @@ impl Replica {
             revocations: Appended(if has_revocations { Vec::new() } else { revocations.to_vec() }),
             details: Appended(Some(ReplyDetails { cluster_version, mark_tag, challenge })),
             replicas: Appended(Some(self.get_replicas().clone()).filter(|it| it.is_logged())),
+            voter_slots: Appended(self.find_changing_voter_slots()),
         };
         self.send_to_signer(to, ReplicaMessage::Heartbeat(reply), actions);
         let address = details.as_ref().and_then(|details| details.address);

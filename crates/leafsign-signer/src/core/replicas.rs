@@ -35,7 +35,7 @@ pub(super) struct Replicas {
     home: Option<Slot>,
     /// Those that have answered a heartbeat since the process started or had a clock gap.
     replied_slots: BTreeSet<Slot>,
-    /// Whether those were a majority before the latest change of the replicas.
+    /// Whether those were a majority before the latest change of the replicas or of their votes.
     had_majority: bool,
     heartbeats: VecDeque<SentHeartbeat>,
     next_counter: u64,
@@ -58,6 +58,8 @@ struct Replica {
     /// That of its latest reply, which the next heartbeat echoes.
     challenge: Option<u64>,
     ledger_time_ms: u64,
+    /// See [`HeartbeatReply::voter_slots`].
+    voter_slots: Option<SlotSet>,
     reported_backlog: Duration,
     link_backlog: LinkBacklog,
     role: ShortcutRole,
@@ -123,6 +125,7 @@ impl Replica {
             cluster_version: 0,
             challenge: None,
             ledger_time_ms: 0,
+            voter_slots: None,
             reported_backlog: Duration::ZERO,
             link_backlog: LinkBacklog::default(),
             role: ShortcutRole::Unsupported,
@@ -228,7 +231,21 @@ impl Replicas {
     /// connection does. Until then no replica is used: the signer's own files may be older than a
     /// revocation, and any majority includes a replica that has logged it.
     pub fn has_current_revocations(&self) -> bool {
-        self.had_majority || self.replica_set.slots.has_majority(self.replied_slots.iter().copied())
+        self.had_majority
+            || self.replica_set.slots.has_majority(self.replied_slots.iter().copied())
+            || self.has_voter_majority()
+    }
+
+    /// Returns whether a majority of the voters has replied, while one replica has no vote. Each of them
+    /// must name the same voters: any later change of those is in the log of one of a majority.
+    fn has_voter_majority(&self) -> bool {
+        let find_voters = |slot: &Slot| self.get_replica(*slot).voter_slots;
+        self.replied_slots.iter().filter_map(find_voters).any(|voter_slots| {
+            let agreeing =
+                self.replied_slots.iter().filter(|it| find_voters(it) == Some(voter_slots));
+            voter_slots.lacks_one_of(self.replica_set.slots)
+                && voter_slots.has_majority(agreeing.copied())
+        })
     }
 
     /// Counts `slot` towards that majority, unless the heartbeat `counter` precedes a clock gap.
@@ -351,6 +368,8 @@ impl Replicas {
         slot: Slot,
         reply: &HeartbeatReply,
     ) -> Option<SentHeartbeat> {
+        // The promotion of the new replica must not undo it.
+        self.had_majority |= self.has_voter_majority();
         let counter = reply.counter;
         let index = self.heartbeats.iter().rposition(|sent| sent.counter == counter)?;
         let (heartbeat, replica) =
@@ -361,6 +380,7 @@ impl Replicas {
         replica.first_unanswered_counter = counter + 1;
         self.replied_slots.insert(slot);
         (replica.is_lagging, replica.role) = (reply.is_lagging, reply.role.0);
+        replica.voter_slots = reply.voter_slots.0;
         (replica.is_suspected, replica.is_clock_lag_reported) = (false, false);
         replica.round_trip.record_sample(now.saturating_sub(heartbeat.sent_at));
         let next_heartbeat = self.heartbeats.get(index + 1);
@@ -392,7 +412,7 @@ impl Replicas {
         self.replied_slots.clear();
         self.had_majority = false;
         self.heartbeats.clear();
-        self.replicas.iter_mut().for_each(|replica| replica.reply_due_at = None);
+        self.replicas.iter_mut().for_each(|it| (it.reply_due_at, it.voter_slots) = (None, None));
     }
 
     fn get_replica(&self, slot: Slot) -> &Replica {

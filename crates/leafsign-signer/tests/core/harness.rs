@@ -213,6 +213,7 @@ impl Harness {
                 let Some(readiness) = replica.readiness else { continue };
                 let reply = HeartbeatReply {
                     replicas: Default::default(),
+                    voter_slots: Default::default(),
                     counter,
                     mark: (readiness == Readiness::Ready).then_some(self.mark),
                     readiness,

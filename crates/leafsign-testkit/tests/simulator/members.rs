@@ -252,3 +252,17 @@ fn removes_a_replica_that_is_lost_during_a_move() {
         Ok(())
     });
 }
+
+#[test]
+fn restarted_signer_serves_with_two_of_three_voters_beside_a_new_replica() {
+    assert_passes(&create_member_settings(), |world| {
+        kill(world, list_nodes(3..4), FAULT_DURATION_MS);
+        world.start_change(world.create_addition(Slot(3)))?.expect("the addition starts");
+        kill(world, list_nodes(1..2), 20_000);
+        keep_signing(world, 3000)?;
+        kill(world, vec![NodeId::Signer(0)], 100);
+        world.run_for(200)?;
+        assert!(try_sign_within(world, 5000)?, "the restarted signer does not sign");
+        remove_replica(world, 3)
+    });
+}

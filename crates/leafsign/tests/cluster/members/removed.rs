@@ -31,3 +31,28 @@ fn recover_names_the_replicas_that_an_old_operator_file_lacks() {
             .then_some(())
     });
 }
+
+#[test]
+fn status_lists_the_voters_whose_addresses_a_restore_has_lost() {
+    let mut cluster = ChangingCluster::start();
+    cluster.recorded.copy_all_data("old");
+    cluster.apply_slots(&[0, 1, 2, 3]);
+    cluster.get_cluster().list_nodes().for_each(Node::kill);
+    // The stores are the present ones, as a restore needs. The files and the disks lack ledger-3.
+    cluster.write_spec_with_stores(&[0, 1, 2], &[0, 1, 2, 3]);
+    cluster.recorded.run_shell(
+        r#"sed -i -E '/^ledgers/s/, "[^"]*"]$/]/; /^regions/d' operator.toml ledger-?/config.toml signer-?/config.toml"#,
+    );
+    crate::recovery_fixture::RecordedCluster::restore_nodes(
+        cluster.get_cluster().list_nodes(),
+        "old",
+    );
+    cluster.recorded.run_shell("leafsign recover --restored --yes --abandon-replica ledger-3");
+    cluster.recorded.wait_for_status("degraded", "The files lack the addresses");
+    let status = cluster.get_cluster().get_cluster_status();
+    assert_eq!(status["replicas"][3]["name"], "ledger-3", "{status}");
+    assert!(
+        !status["fault_tolerance"]["survived"].to_string().contains("replica_loss"),
+        "{status}"
+    );
+}

@@ -13,6 +13,7 @@ use super::archive::{
 };
 use super::{ReplicaRow, State};
 use crate::commands::cluster::lost_records::describe_lost_records;
+use crate::operator::MISSING_ADDRESS;
 
 pub fn assess_cluster(
     replicas: &[ReplicaRow],
@@ -74,7 +75,7 @@ fn assess_quorum(
         let partial_copies = describe_partial_copies(statuses);
         if !idle.is_empty() {
             let ready = statuses.iter().filter(|status| status.readiness == Readiness::Ready);
-            let remedy = describe_later_generation(ready.copied()).unwrap_or(
+            let remedy = describe_later_generation(ready.copied()).or(describe_unfinished_change(replicas, statuses)).unwrap_or(
                 "A replica that is started rejoins by itself; for a lost machine, run `leafsign cluster replace`.".into(),
             );
             let note = partial_copies.map_or(String::new(), |advice| format!(" Also {advice}"));
@@ -128,6 +129,37 @@ fn assess_quorum(
             .into(),
     };
     (State::Unavailable, Some(advice))
+}
+
+/// Returns the slots of `replicas` that have a vote, as the first of `statuses` has applied them.
+pub fn list_voter_slots<'a>(
+    replicas: &'a [ReplicaRow],
+    statuses: &[&ReplicaStatus],
+) -> impl Iterator<Item = Slot> + use<'a> {
+    let membership = statuses.first().and_then(|status| status.membership.0.as_ref());
+    let voter_slots = membership.map(|it| it.voter_slots).filter(|slots| !slots.is_empty());
+    let slots = replicas.iter().map(|row| row.slot);
+    slots.filter(move |slot| voter_slots.is_none_or(|voter_slots| voter_slots.contains(*slot)))
+}
+
+/// Returns advice for the replicas that an interrupted `cluster apply` has left without an address or a vote.
+fn describe_unfinished_change(
+    replicas: &[ReplicaRow],
+    statuses: &[&ReplicaStatus],
+) -> Option<String> {
+    if replicas.iter().any(|row| row.error.as_deref() == Some(MISSING_ADDRESS)) {
+        return Some(
+            "The files lack the addresses of replicas that `leafsign cluster apply` has added. Run it again with the \
+             same spec, and copy the files that it writes."
+                .into(),
+        );
+    }
+    let voter_slots = Vec::from_iter(list_voter_slots(replicas, statuses));
+    let row = replicas.iter().find(|row| !voter_slots.contains(&row.slot))?;
+    Some(format!(
+        "{} is being added or removed; run `leafsign cluster apply` to finish that, or to give it up.",
+        row.name
+    ))
 }
 
 /// A replica whose log or head has an entry of a later generation never follows an earlier one.

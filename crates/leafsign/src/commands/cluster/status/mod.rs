@@ -22,7 +22,7 @@ use leafsign_protocol::operator::{
 use leafsign_transport::VERSION_MISMATCH;
 use serde::Serialize;
 
-use self::advice::assess_cluster;
+use self::advice::{assess_cluster, list_voter_slots};
 use self::signers::{SignerRow, merge_signers};
 use self::tolerance::{FaultTolerance, assess_tolerance};
 use self::warnings::list_warnings;
@@ -192,9 +192,10 @@ impl ClusterStatus {
             advice,
             missing_nodes,
             warnings,
-            fault_tolerance: (matches!(state, State::Ready | State::Degraded) && !is_moving)
-                .then(|| assess_tolerance(replicas.iter().map(|row| row.slot), &statuses, &stores)),
             full_copy_count: archive::list_full_copies(&statuses).map(|slots| slots.len()),
+            fault_tolerance: (matches!(state, State::Ready | State::Degraded) && !is_moving).then(
+                || assess_tolerance(list_voter_slots(&replicas, &statuses), &statuses, &stores),
+            ),
             cluster_version: statuses
                 .iter()
                 .map(|status| status.cluster_version)
@@ -360,6 +361,22 @@ pub(super) mod tests {
             assert!(text.starts_with(&format!("{expected}: a record and its index")), "{text}");
             assert!(text.contains("ledger-0 (offset 64)"), "{text}");
             assert!(text.contains("`leafsign cluster restore`"), "{text}");
+        }
+    }
+
+    #[test]
+    fn counts_no_replica_without_a_vote_toward_the_survived_faults() {
+        for (voter_count, expected) in [(3, false), (4, true)] {
+            let rows = (0..4).map(|slot| {
+                create_row(slot, |status| {
+                    let voter_slots = leafsign_protocol::SlotSet::from_count(voter_count);
+                    status.membership.0.get_or_insert_default().voter_slots = voter_slots;
+                    status.head.0.get_or_insert_default().url = format!("s3://store-{slot}");
+                })
+            });
+            let tolerance = ClusterStatus::combine(rows.collect()).fault_tolerance;
+            let survived = serde_json::json!(tolerance)["survived"].to_string();
+            assert_eq!(survived.contains("memory_revert"), expected, "{survived}");
         }
     }
 

@@ -70,7 +70,7 @@ impl Fault {
     }
 }
 
-/// `slots` are all replicas, and `statuses` those that answer.
+/// `slots` are all voters, and `statuses` those of the replicas that answer.
 pub fn assess_tolerance(
     slots: impl Iterator<Item = Slot>,
     statuses: &[&ReplicaStatus],

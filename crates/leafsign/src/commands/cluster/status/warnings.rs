@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use leafsign_protocol::SlotSet;
 use leafsign_protocol::operator::{DiskSpace, ReplicaStatus, SignerStatus};
 use leafsign_protocol::signer::Readiness;
 use leafsign_transport::VERSION_MISMATCH;
 
 use super::ReplicaRow;
-use super::advice::is_voting;
+use super::advice::{is_voting, list_voter_slots};
 
 /// The status warns of a disk that will be full within this time.
 const FORECAST_SECONDS: u64 = 12 * 3600;
@@ -68,7 +69,10 @@ pub fn list_warnings(
         warnings.push(format!("a decision in log entry {index} failed its checks and was refused; see the replicas' logs."));
     }
     warnings.extend(list_clock_warnings(statuses));
-    warnings.extend(super::placement::describe_placement(statuses, replicas.len()));
+    let voter_slots = SlotSet::from_iter(list_voter_slots(replicas, statuses));
+    let voters = statuses.iter().copied().filter(|status| voter_slots.contains(status.id.slot));
+    warnings
+        .extend(super::placement::describe_placement(&Vec::from_iter(voters), voter_slots.len()));
     warnings.extend(super::placement::describe_remote_heads(statuses));
     for row in replicas.iter().filter(|row| row.has_version_mismatch()) {
         warnings.push(format!("{VERSION_MISMATCH} between this command and {}.", row.name));
