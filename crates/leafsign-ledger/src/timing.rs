@@ -89,6 +89,10 @@ impl Default for Timing {
 }
 
 impl Timing {
+    pub fn get_max_pause(&self) -> Duration {
+        Duration::from_millis(self.max_pause_ms)
+    }
+
     /// A replica that commits no entry for this long is out of contact with a majority, and one whose
     /// log or applier finishes no task for this long is stalled.
     pub(crate) fn get_commit_timeout(&self) -> Duration {

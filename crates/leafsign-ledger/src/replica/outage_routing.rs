@@ -1,11 +1,10 @@
 //! Passes the nodes' reports to the components that notice an outage or a rollback, and say why.
 
-use std::time::Duration;
-
 use leafsign_protocol::{Epoch, Priority, Slot};
 
 use super::evidence::{ClusterEvidence, LocalHistory, RollbackResponse};
 use super::messages::{DiskReport, PeerMessage};
+use super::peers::Peer;
 use super::recovery::{ColdStart, GroupView, NodeReport, NodeSurvey, Participants, QuorumForecast};
 use super::seal_cause::{Loss, SealCause};
 use super::{Action, Phase, Replica};
@@ -62,8 +61,10 @@ impl Replica {
             self.outage.refresh_configured_records(now, objects, urls);
         }
         let slots = (self.config.slot, self.list_participants().choose_coordinator());
-        let (peers, duration) =
-            (self.peers.list_answering(now), self.phase.get_outage_duration(now));
+        let (peers, duration) = (
+            self.peers.list_reachable(now, self.config.timing.get_max_pause()),
+            self.phase.get_outage_duration(now),
+        );
         if let Some(cause) = self.outage.update_seal(slots, peers, duration, &self.config.timing) {
             tracing::warn!("the ledger is sealed: {}", self.describe_seal_cause(cause));
         }
@@ -84,7 +85,8 @@ impl Replica {
     /// Returns whether a majority answers, and none of it commits.
     fn diagnose_outage(&mut self, nodes: &NodeReport) -> bool {
         let (now, own) = (self.now.monotonic, self.get_peer_status());
-        let statuses = Vec::from_iter([&own].into_iter().chain(self.peers.list_statuses(now)));
+        let peers = self.peers.list_reachable(now, self.config.timing.get_max_pause());
+        let statuses = Vec::from_iter([&own].into_iter().chain(peers.map(Peer::get_status)));
         let accepted_commit_count = self.confirmations.accepted_commit_count;
         let heads = self.create_forecast().assess_heads(nodes, &statuses, accepted_commit_count);
         self.gate.update_without_commits(self.peers.list_fresh_statuses(now), nodes, heads);
@@ -129,7 +131,9 @@ impl Replica {
 
     pub(super) fn list_participants(&self) -> Participants {
         let own = (self.get_disk_report(), self.stores.get_head_access());
-        Participants::new(self.peers.list_statuses(self.now.monotonic), own)
+        let peers =
+            self.peers.list_reachable(self.now.monotonic, self.config.timing.get_max_pause());
+        Participants::new(peers.map(Peer::get_status), own)
     }
 
     /// Compares the marks of all nodes with the log. Returns `None` while one is being looked up.
@@ -181,8 +185,7 @@ impl Replica {
 
     /// Returns the replicas that have been silent for less than `max_pause_ms`.
     fn list_delayed_slots(&self) -> Vec<Slot> {
-        let (now, max_pause) =
-            (self.now.monotonic, Duration::from_millis(self.config.timing.max_pause_ms));
+        let (now, max_pause) = (self.now.monotonic, self.config.timing.get_max_pause());
         let (mut slots, skewed_slots) =
             (self.list_missing_replicas(), self.peers.list_ignored_slots(now, false));
         slots.retain(|slot| {

@@ -51,6 +51,8 @@ pub struct Peer {
     /// Whether the report may be old, or its time in transit can explain `clock_offset_ms`.
     pub is_delayed: bool,
     heard_at: Duration,
+    /// When its echo last changed, or when it began to answer.
+    echoed_at: Duration,
     round_trips_us: VecDeque<u64>,
     pub round_trip_us: Option<u64>,
     pub jitter: JitterMeter,
@@ -124,6 +126,16 @@ impl Peers {
     pub fn list_answering(&self, now: Duration) -> impl Iterator<Item = &Peer> + Clone {
         self.list_known()
             .filter(move |peer| peer.has_recent_contact(now) && peer.clock_offset_ms.is_none())
+    }
+
+    /// Returns the answering peers, except those that have received no report of this replica for `timeout`.
+    /// Such a peer can neither vote for this replica nor take part in its recovery.
+    pub fn list_reachable(
+        &self,
+        now: Duration,
+        timeout: Duration,
+    ) -> impl Iterator<Item = &Peer> + Clone {
+        self.list_answering(now).filter(move |peer| now < peer.echoed_at + timeout)
     }
 
     pub fn list_statuses(&self, now: Duration) -> impl Iterator<Item = &PeerStatus> + Clone {
@@ -293,6 +305,12 @@ impl Peers {
             progress.extend(report.status.is_ready.then_some((now, mark.position)));
         }
         let previous = peers.remove(&id.slot);
+        let find_counter = |report: &StatusReport| report.echo.map(|echo| echo.counter);
+        let echoed_at = (previous.as_ref())
+            .filter(|it| {
+                it.has_recent_contact(now) && find_counter(&it.report) == find_counter(&report)
+            })
+            .map_or(now, |peer| peer.echoed_at);
         let interval = (previous.as_ref())
             .filter(|peer| report.counter.checked_sub(peer.report.counter) == Some(1))
             .map(|peer| now.saturating_sub(peer.heard_at));
@@ -327,6 +345,7 @@ impl Peers {
                 clock_offset_ms,
                 is_delayed,
                 heard_at: now,
+                echoed_at,
                 round_trips_us,
                 round_trip_us,
                 jitter,

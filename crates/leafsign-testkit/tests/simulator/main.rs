@@ -23,6 +23,7 @@ mod members;
 mod moves;
 mod mutants;
 mod old_stores;
+mod one_way_links;
 mod plans;
 mod prefix;
 mod regressions;
