@@ -12,14 +12,16 @@ mod key_files;
 mod registry;
 mod slots;
 mod spec;
+mod unfinished_change;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use leafsign_client::ClientConfig;
 use leafsign_process::config::{load_toml, read_text};
 use leafsign_protocol::operator::OPERATOR_NAME;
-use leafsign_protocol::{REMOVED_ADDRESS, SlotSet};
+use leafsign_protocol::{REMOVED_ADDRESS, Slot, SlotSet};
 use leafsign_signer::SignerConfig;
 use leafsign_transport::authority::CertifiedPem;
 use leafsign_transport::{Role, TlsFiles};
@@ -31,6 +33,9 @@ use self::key_files::{KeyFiles, uses_key_file};
 use self::registry::{AUTHORITY_DIRECTORY, KEY_ENCRYPTION_KEY_FILE, Registry};
 pub use self::slots::{change_slots, keep_slots};
 pub use self::spec::{Node, Spec};
+use self::unfinished_change::{
+    has_unfinished_change, keep_layout, record_change_end, record_change_start, select_slots,
+};
 use crate::files::{PUBLIC_MODE, SECRET_MODE, replace_file};
 use crate::node::{HEADS_FIELD, HEADS_FILE, KEY_FILE_FIELD, LedgerConfig, STORES_FIELD};
 use crate::operator::OperatorConfig;
@@ -53,9 +58,9 @@ const HEADER: &str =
 pub struct Changes<'a> {
     /// Gives every node a new certificate; the old ones stay valid until they expire.
     pub renews_certificates: bool,
-    /// Revokes this node's certificates, gives it a new one, and lets its address change.
-    pub replaced_node: Option<&'a str>,
-    /// Accepts other addresses and slots for the ledgers.
+    /// Revokes these nodes' certificates, gives them new ones, and lets their addresses change.
+    pub replaced_nodes: &'a [String],
+    /// Accepts other addresses and slots for the ledgers. That ends an unfinished `cluster apply`.
     pub may_move_ledgers: bool,
 }
 
@@ -68,6 +73,17 @@ pub struct Report {
     pub is_new_series: bool,
 }
 
+impl Changes<'_> {
+    /// Returns whether the files keep their ledgers and stores, since a `cluster apply` is changing those.
+    pub fn keeps_layout(&self, output_directory: &Path) -> bool {
+        !self.may_move_ledgers && has_unfinished_change(output_directory)
+    }
+
+    fn replaces_ledger(&self, slot_index: usize) -> bool {
+        self.replaced_nodes.contains(&Slot(slot_index as u8).to_string())
+    }
+}
+
 /// Writes or updates `output_directory`. The authority's secrets are created once, and never replaced.
 pub fn write_deployment(
     spec: &Spec,
@@ -78,19 +94,37 @@ pub fn write_deployment(
         spec.list_nodes().map(|node| create_node_config(spec, node)).collect::<Result<_, _>>()?;
     let mut registry = open_registry(output_directory, spec.ledgers.iter().any(uses_key_file))?;
     let key_files = KeyFiles::open(spec, output_directory)?;
-    check_ledger_moves(spec, registry.get_ledger_addresses(), changes)?;
-    registry.set_ledger_addresses(spec.list_ledger_addresses())?;
+    let keeps_layout = changes.keeps_layout(output_directory);
+    let mut addresses = spec.list_ledger_addresses();
+    if keeps_layout {
+        let removed = addresses.iter_mut().zip(registry.get_ledger_addresses());
+        removed
+            .filter(|(it, _)| *it == REMOVED_ADDRESS)
+            .for_each(|(it, recorded)| it.clone_from(recorded));
+    }
+    check_ledger_moves(&addresses, registry.get_ledger_addresses(), changes)?;
+    registry.set_ledger_addresses(addresses.clone())?;
+    let adapt_config = |path: &Path, config| match keeps_layout {
+        true => keep_layout(path, config, &addresses),
+        false => Ok(config),
+    };
     // As in release 0.4.0, the order of the stores decides until `cluster apply` has run.
-    if !spec.has_version_4_layout() || HeadPlacement::load(output_directory)?.is_some() {
+    if !keeps_layout
+        && (!spec.has_version_4_layout() || HeadPlacement::load(output_directory)?.is_some())
+    {
         spec.get_head_placement().save(output_directory)?;
     }
     let is_new_series = registry.merge_output(output_directory)?;
     let nodes = spec.list_nodes().map(|node| (node.role, &*node.name, &*node.certificate_hosts));
     let identities: Vec<_> =
         nodes.chain(OPERATORS.map(|(role, name)| (role, name, &[][..]))).collect();
-    let mut revoked = registry.list_holders();
-    revoked.retain(|name| identities.iter().all(|(_, known_name, _)| known_name != name));
-    revoked.extend(changes.replaced_node.map(String::from));
+    let mut unlisted_names = registry.list_holders();
+    unlisted_names.retain(|name| identities.iter().all(|(_, known_name, _)| known_name != name));
+    let (mut revoked, kept_names) = match keeps_layout {
+        true => (BTreeSet::new(), unlisted_names),
+        false => (unlisted_names, BTreeSet::new()),
+    };
+    revoked.extend(changes.replaced_nodes.iter().cloned());
     registry.revoke_certificates(&revoked)?;
     let revoked = Vec::from_iter(revoked);
     let mut report = Report { issued: Vec::new(), revoked, is_new_series };
@@ -110,17 +144,28 @@ pub fn write_deployment(
         replace_file(&output_directory.join(name).join(CA_FILE), &trust_file, PUBLIC_MODE)?;
     }
     for (node, config) in spec.list_nodes().zip(configs) {
+        let config = adapt_config(&get_config_path(output_directory, node), config)?;
         write_node_files(&key_files, output_directory, node, config)?;
+    }
+    for path in kept_names.iter().map(|name| output_directory.join(name).join(CONFIG_FILE)) {
+        if path.exists() {
+            replace_file(&path.with_file_name(CA_FILE), &trust_file, PUBLIC_MODE)?;
+            write_node_config(&path, adapt_config(&path, load_toml(&path)?)?)?;
+        }
     }
     for (_, name) in OPERATORS {
         let tls = list_tls_files(Path::new(name));
         let config =
-            toml::to_string(&OperatorConfig { ledgers: spec.list_ledger_addresses(), tls })?;
+            Table::try_from(OperatorConfig { ledgers: spec.list_ledger_addresses(), tls })?;
         let path = output_directory.join(name).with_extension("toml");
-        replace_file(&path, &format!("{HEADER}{config}"), PUBLIC_MODE)?;
+        let text = toml::to_string(&adapt_config(&path, config)?)?;
+        replace_file(&path, &format!("{HEADER}{text}"), PUBLIC_MODE)?;
     }
     replace_file(&output_directory.join(CA_FILE), &registry.ca_certificate, PUBLIC_MODE)?;
     write_client_files(spec, output_directory)?;
+    if changes.may_move_ledgers {
+        record_change_end(output_directory)?;
+    }
     Ok(report)
 }
 
@@ -142,6 +187,9 @@ pub fn write_new_nodes(
         "the authority directory is a restored copy, so every earlier certificate is revoked. First run \
          `leafsign cluster init` with the spec of the running cluster, and install its files"
     );
+    if !added_slots.is_empty() || addresses != spec.list_ledger_addresses() {
+        record_change_start(output_directory)?;
+    }
     registry.set_ledger_addresses(addresses)?;
     spec.get_head_placement().save(output_directory)?;
     let mut issued_names = Vec::new();
@@ -178,9 +226,20 @@ pub fn read_ledger_addresses(output_directory: &Path) -> anyhow::Result<Vec<Stri
 }
 
 /// Loads the spec at `path`, with the slots and the heads' stores of the latest run.
-pub fn load_deployed_spec(path: &Path, output_directory: &Path) -> anyhow::Result<Spec> {
-    let spec =
-        Spec::load(path)?.with_slots(keep_slots, &read_ledger_addresses(output_directory)?)?;
+pub fn load_deployed_spec(
+    path: &Path,
+    output_directory: &Path,
+    changes: &Changes,
+) -> anyhow::Result<Spec> {
+    let (spec, recorded) = (Spec::load(path)?, read_ledger_addresses(output_directory)?);
+    let replaced_indexes =
+        Vec::from_iter((0..recorded.len()).filter(|it| changes.replaces_ledger(*it)));
+    let spec = match changes.keeps_layout(output_directory) {
+        true => {
+            spec.with_slots(|entries, it| select_slots(entries, it, &replaced_indexes), &recorded)?
+        }
+        false => spec.with_slots(keep_slots, &recorded)?,
+    };
     spec.with_heads(&HeadPlacement::load(output_directory)?.unwrap_or_default())
 }
 
@@ -213,21 +272,30 @@ fn open_registry(output_directory: &Path, has_key_file: bool) -> anyhow::Result<
     Registry::open(output_directory)
 }
 
-fn check_ledger_moves(spec: &Spec, previous: &[String], changes: &Changes) -> anyhow::Result<()> {
+/// Both lists are by slot.
+fn check_ledger_moves(
+    addresses: &[String],
+    previous: &[String],
+    changes: &Changes,
+) -> anyhow::Result<()> {
     if previous.is_empty() || changes.may_move_ledgers {
         return Ok(());
     }
-    let (previous_count, count) = (SlotSet::from_addresses(previous).len(), spec.ledgers.len());
+    let slots = SlotSet::from_addresses(addresses);
+    let (previous_count, count) = (SlotSet::from_addresses(previous).len(), slots.len());
     ensure!(previous_count == count, "{}", slots::describe_other_count(previous_count, count));
-    for (Node { name, address, .. }, slot) in spec.ledgers.iter().zip(spec.get_slots().iter()) {
-        let previous = previous.get(usize::from(slot.0)).map_or(REMOVED_ADDRESS, String::as_str);
-        if address != previous && changes.replaced_node != Some(name) {
-            bail!(
-                "the spec moves {name} from {previous} to {address}; run `leafsign cluster apply` to exchange a \
-                 running machine, or `leafsign cluster replace --node {name}` for a lost one, or pass \
-                 --move-ledgers for a restore onto new machines"
-            );
-        }
+    let find_previous =
+        |slot: Slot| previous.get(usize::from(slot.0)).map_or(REMOVED_ADDRESS, String::as_str);
+    let moved_slots = slots.iter().filter(|it| addresses[usize::from(it.0)] != find_previous(*it));
+    if let Some(slot) = moved_slots.clone().find(|it| !changes.replaces_ledger(it.0.into())) {
+        let options = String::from_iter(moved_slots.map(|slot| format!(" --node {slot}")));
+        bail!(
+            "the spec moves {slot} from {} to {}; run `leafsign cluster apply` to exchange a running machine, or \
+             `leafsign cluster replace{options}` for a lost one, or pass --move-ledgers for a restore onto new \
+             machines",
+            find_previous(slot),
+            addresses[usize::from(slot.0)]
+        );
     }
     Ok(())
 }

@@ -109,7 +109,7 @@ impl Spec {
     /// Gives the ledgers the slots that `assign_slots` returns for them and `previous_addresses`.
     pub fn with_slots(
         &self,
-        assign_slots: fn(&[LedgerEntry], &[String]) -> anyhow::Result<Vec<String>>,
+        assign_slots: impl FnOnce(&[LedgerEntry], &[String]) -> anyhow::Result<Vec<String>>,
         previous_addresses: &[String],
     ) -> anyhow::Result<Self> {
         let addresses = assign_slots(&self.file.list_ledger_entries()?, previous_addresses)?;

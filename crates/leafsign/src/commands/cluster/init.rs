@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 
 use crate::deployment::{
-    Changes, Node, OPERATOR_FILE, OPERATORS, Report, Spec, has_authority, load_deployed_spec,
-    write_deployment,
+    Changes, OPERATOR_FILE, OPERATORS, Report, Spec, has_authority, load_deployed_spec,
+    read_ledger_addresses, write_deployment,
 };
 use crate::files::get_parent_directory;
 use crate::operator::OperatorOptions;
@@ -34,27 +34,29 @@ pub struct ReplaceArgs {
     /// The spec, with the new machine in the position of the lost one
     #[arg(value_name = "SPEC.toml", value_parser = crate::input::create_path_parser())]
     spec: PathBuf,
-    /// The node to replace, such as ledger-1; also a signer's name, "operator", "backup-operator" or "unseal-operator"
-    #[arg(long, value_name = "NAME")]
-    node: String,
+    /// The node to replace, such as ledger-1; also a signer's name, "operator", "backup-operator" or "unseal-operator".
+    /// Repeat it for several
+    #[arg(long = "node", value_name = "NAME", required = true)]
+    nodes: Vec<String>,
     #[command(flatten)]
     operator: OperatorOptions,
 }
 
 pub fn run_init(args: InitArgs, options: &GlobalOptions) -> anyhow::Result<()> {
-    let spec = load_deployed_spec(&args.spec, &args.output_directory)?;
+    let changes = Changes {
+        renews_certificates: args.renew,
+        replaced_nodes: &[],
+        may_move_ledgers: args.move_ledgers,
+    };
+    let spec = load_deployed_spec(&args.spec, &args.output_directory, &changes)?;
     let is_new = !has_authority(&args.output_directory);
     let layout = spec.get_store_layout();
     // An existing cluster must be able to renew its certificates.
     if is_new {
         layout.check_head_placement().map_err(anyhow::Error::msg)?;
     }
-    let changes = Changes {
-        renews_certificates: args.renew,
-        replaced_node: None,
-        may_move_ledgers: args.move_ledgers,
-    };
     let report = write_deployment(&spec, &args.output_directory, &changes)?;
+    warn_of_unfinished_change(&changes, &args.output_directory);
     for store in spec.reservation_stores.iter().filter(|store| store.is_unverified_database()) {
         eprintln!(
             "warning: anyone on the path to {store} can forge its responses; add \
@@ -82,37 +84,52 @@ pub fn run_init(args: InitArgs, options: &GlobalOptions) -> anyhow::Result<()> {
 
 pub async fn run_replace(args: ReplaceArgs, options: &GlobalOptions) -> anyhow::Result<()> {
     let directory = find_output_directory(&args.operator)?;
-    let spec = load_deployed_spec(&args.spec, directory)?;
-    let node = spec.list_nodes().find(|node| node.name == args.node);
+    let changes = Changes { replaced_nodes: &args.nodes, ..Changes::default() };
+    let spec = load_deployed_spec(&args.spec, directory, &changes)?;
+    let nodes = Vec::from_iter(spec.list_nodes().filter(|node| args.nodes.contains(&node.name)));
     let node_names = spec.list_nodes().map(|node| node.name.as_str());
     let names: Vec<_> = node_names.chain(OPERATORS.map(|(_, name)| name)).collect();
-    if !names.contains(&args.node.as_str()) {
-        let message = format!("--node {:?} is not one of {}", args.node, names.join(", "));
+    if let Some(name) = args.nodes.iter().find(|name| !names.contains(&name.as_str())) {
+        let message = format!("--node {name:?} is not one of {}", names.join(", "));
         return Err(UsageError(message).into());
     }
-    if let Some(slot) = node.and_then(Node::find_slot) {
+    for slot in nodes.iter().filter_map(|node| node.find_slot()) {
+        let operator = args.operator.connect().await?;
+        operator.add_addresses(&read_ledger_addresses(directory)?);
         ensure!(
-            args.operator.connect().await?.get_status(slot).await.is_err(),
+            operator.get_status(slot).await.is_err(),
             "{slot} still answers; stop it first, so that its slot never runs on two machines"
         );
     }
-    let changes = Changes { replaced_node: Some(&args.node), ..Changes::default() };
     let report = write_deployment(&spec, directory, &changes)?;
-    let next_steps = if node.is_none() {
+    warn_of_unfinished_change(&changes, directory);
+    let operator_names = OPERATORS.map(|(_, name)| name).into_iter();
+    let replaced_operators = operator_names.filter(|name| args.nodes.iter().any(|it| it == name));
+    let mut next_steps = Vec::from_iter(replaced_operators.map(|name| {
         format!(
-            "Copy each node's directory to its machine, and {0}.toml and {0}/ to their users. Once the \
-             replicas have the new ca.pem, they refuse the old certificate and revoke its admin tokens.",
-            args.node
+            "Copy each node's directory to its machine, and {name}.toml and {name}/ to their users. Once the \
+             replicas have the new ca.pem, they refuse the old certificate and revoke its admin tokens."
         )
-    } else {
-        format!(
+    }));
+    if !nodes.is_empty() {
+        next_steps.push(format!(
             "Copy each node's directory to its machine; running nodes need no restart. Start {} with \
-         an empty data directory, then run:\n  leafsign cluster status --operator-config {} --wait",
-            args.node,
+             an empty data directory, then run:\n  leafsign cluster status --operator-config {} --wait",
+            Vec::from_iter(nodes.iter().map(|node| node.name.as_str())).join(" and "),
             quote_path(&args.operator.operator_config)
-        )
-    };
-    print_report(&spec, directory, &report, &next_steps, options)
+        ));
+    }
+    print_report(&spec, directory, &report, &next_steps.join("\n"), options)
+}
+
+fn warn_of_unfinished_change(changes: &Changes, directory: &Path) {
+    if changes.keeps_layout(directory) {
+        eprintln!(
+            "warning: a `leafsign cluster apply` is unfinished. Until it has finished, the files keep their \
+             ledgers and stores, and the nodes that this spec lacks are neither revoked nor renewed. Copy \
+             their directories too."
+        );
+    }
 }
 
 /// Returns the output of `cluster init` that holds the operator's file.

@@ -3,6 +3,7 @@
 mod deployment_issues;
 mod fixture;
 mod removed;
+mod replacements;
 mod steps;
 
 use leafsign_protocol::operator::ReplicaStatus;
