@@ -135,7 +135,8 @@ groups:
           summary: More than 1% of requests get 503.
       - alert: LeafsignKeyCapacityLow
         expr: >-
-          min by (job, cluster, key) ((leafsign_key_remaining_leaves + leafsign_key_leased_leaves)
+          min by (job, cluster, key) ((leafsign_key_remaining_leaves + leafsign_key_leased_leaves - leafsign_key_held_leaves
+          or leafsign_key_remaining_leaves + leafsign_key_leased_leaves)
           / leafsign_key_capacity_leaves and leafsign_key_active == 1) < 0.2
         for: 5m
         labels: { severity: warning }
@@ -153,6 +154,8 @@ groups:
         expr: >-
           max by (job, cluster, key) (leafsign_key_remaining_leaves + leafsign_key_leased_leaves) == 0
           and max by (job, cluster, key) (max_over_time(leafsign_key_active[1d])) == 1
+          or max by (job, cluster, key) (leafsign_key_remaining_leaves + leafsign_key_leased_leaves - leafsign_key_held_leaves) <= 0
+          and max by (job, cluster, key) (leafsign_key_active) == 1
         labels: { severity: critical }
         annotations:
           summary: Key {{ $labels.key }} is exhausted.
@@ -176,6 +179,11 @@ groups:
         annotations:
           summary: The certificate of {{ $labels.instance }} expires within 30 days.
       # Automatic renewals usually happen 30 days before the expiry.
+      - alert: LeafsignCertificateExpired
+        expr: leafsign_certificate_expiry_timestamp_seconds - time() <= 0
+        labels: { severity: critical }
+        annotations:
+          summary: The certificate of {{ $labels.instance }} has expired.
       - alert: LeafsignStoreCertificateExpiring
         expr: leafsign_store_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: { severity: warning }

@@ -141,6 +141,40 @@ tests:
           - exp_labels: { severity: warning, instance: a, host: h }
             exp_annotations:
               summary: The certificate that a last got from the store h expires within 14 days.
+  - interval: 1m
+    input_series:
+      - { series: 'leafsign_certificate_expiry_timestamp_seconds{instance="a"}', values: 900x40 }
+    alert_rule_test:
+      - { alertname: LeafsignCertificateExpired, eval_time: 10m }
+      - alertname: LeafsignCertificateExpired
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations:
+              summary: The certificate of a has expired.
+  # Only held leaves remain, and the key is frozen later.
+  - interval: 1m
+    input_series:
+      - { series: 'leafsign_key_capacity_leaves{key="k"}', values: 100x40 }
+      - { series: 'leafsign_key_active{key="k"}', values: 1x20 0x20 }
+      - { series: 'leafsign_key_held_leaves{key="k"}', values: 30x40 }
+      - { series: 'leafsign_key_leased_leaves{key="k"}', values: 0x40 }
+      - { series: 'leafsign_key_remaining_leaves{key="k"}', values: 31x10 30x30 }
+    alert_rule_test:
+      - alertname: LeafsignKeyCapacityLow
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: warning, key: k }
+            exp_annotations:
+              summary: Key k has less than 20% of its leaves left.
+      - { alertname: LeafsignKeyExhausted, eval_time: 10m }
+      - alertname: LeafsignKeyExhausted
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: critical, key: k }
+            exp_annotations:
+              summary: Key k is exhausted.
+      - { alertname: LeafsignKeyExhausted, eval_time: 25m }
   # Healthy clusters, with another `cluster` or another `job`, hide no alert.
   - interval: 1m
     input_series:

@@ -490,6 +490,9 @@ pub struct ReplicaStatus {
     /// `None` from wire version 6.
     #[serde(default)]
     pub pending_move: Appended<Option<crate::MoveStatus>>,
+    /// The names of the connected signers whose TLS certificates have expired.
+    #[serde(default)]
+    pub expired_signers: Appended<std::collections::BTreeSet<String>>,
 }
 
 /// A replica's copy of a peer's archive.

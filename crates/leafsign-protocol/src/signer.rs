@@ -124,6 +124,8 @@ pub struct SignerHeartbeat {
     pub has_continuous_uptime: Appended<bool>,
     /// `None` from wire version 5.
     pub details: Appended<Option<Box<HeartbeatDetails>>>,
+    /// Whether clients refuse its TLS certificate. False from wire version 6.
+    pub is_certificate_expired: Appended<bool>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -277,6 +277,22 @@ impl Engine {
         read(&self.state.lock().core)
     }
 
+    /// Returns why a new client would get no signature at once.
+    pub fn check_ready(&self) -> Result<(), Problem> {
+        match self.is_certificate_expired() {
+            true => Err(crate::core::create_unavailable_problem(
+                "this signer's TLS certificate has expired; renew it with `leafsign cluster init --renew`",
+            )),
+            false => self.read_core(Core::check_ready),
+        }
+    }
+
+    /// Established links outlive the certificate, so the core cannot notice that.
+    fn is_certificate_expired(&self) -> bool {
+        self.credentials.get_expiry()
+            < UNIX_EPOCH + Duration::from_millis(SystemClock.get_wall_time_ms())
+    }
+
     /// Returns once the last request has finished and the ledger has closed the session.
     pub async fn close_session(&self) {
         self.handle_input(Input::Shutdown);
@@ -397,6 +413,7 @@ impl Engine {
                 let link = self.links.find_link(slot)?;
                 if let SignerMessage::Heartbeat(heartbeat) = &mut message {
                     heartbeat.details.0.get_or_insert_default().address = self.find_address(&link);
+                    heartbeat.is_certificate_expired.0 = self.is_certificate_expired();
                 }
                 link.send(leafsign_protocol::encode(&message), message.get_priority());
             }

@@ -113,7 +113,7 @@ impl Collector for StateCollector {
         let expiry = self.credentials.get_expiry().duration_since(SystemTime::UNIX_EPOCH);
         #[rustfmt::skip]
         let gauges = [
-            ("signer_ready", "Whether the signer can sign now", core.is_ready.into()),
+            ("signer_ready", "Whether the signer can sign now", self.engine.check_ready().is_ok().into()),
             ("signer_ledger_sealed", "Whether the ledger reports that it is sealed", core.is_ledger_sealed.into()),
             ("signer_ledger_congested", "Whether a standing queue at the ledger limits the requests in flight", core.is_ledger_congested.into()),
             ("signer_ready_replicas", "Replicas that answer and are ready", core.ready_replica_count as i64),

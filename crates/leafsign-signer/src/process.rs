@@ -63,8 +63,7 @@ async fn serve(
     let metrics = Arc::new(Metrics::new(engine.clone(), credentials.clone()));
     if let Some(listen) = &config.metrics_listen {
         let (metrics, engine) = (metrics.clone(), engine.clone());
-        let check_readiness =
-            move || std::future::ready(engine.read_core(crate::core::Core::check_ready).is_ok());
+        let check_readiness = move || std::future::ready(engine.check_ready().is_ok());
         serve_metrics(listen, move || std::future::ready(metrics.render_text()), check_readiness)
             .map_err(|cause| SignerError::Listen { field: "metrics_listen", cause })?;
     }

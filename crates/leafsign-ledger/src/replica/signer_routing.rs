@@ -189,6 +189,7 @@ impl Replica {
             release,
             has_continuous_uptime,
             details: Appended(details),
+            is_certificate_expired: Appended(is_certificate_expired),
         } = heartbeat;
         self.renew_key_builds(to, &key_creations, actions);
         let clock_offset_ms = self.find_clock_offset(evidence.wall_time_ms);
@@ -266,6 +267,7 @@ impl Replica {
                 checked.authentic
             },
             has_details: details.is_some(),
+            is_certificate_expired,
             clock_offset_ms,
             tree_job_count: jobs.len() as u32,
             is_tree_builder: job_capacity > 0 || !jobs.is_empty(),

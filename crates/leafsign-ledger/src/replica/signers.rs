@@ -34,6 +34,7 @@ pub struct Connection {
     pub observed: ObservedMarks,
     /// Whether it speaks wire version 6 or later.
     pub has_details: bool,
+    pub is_certificate_expired: bool,
     /// How far its clock is ahead of this replica's, if that exceeds the tolerance.
     pub clock_offset_ms: Option<i64>,
     pub tree_job_count: u32,
@@ -49,6 +50,11 @@ pub struct Connection {
 impl Signers {
     pub fn list_connected(&self) -> impl Iterator<Item = &Connection> {
         self.connections.values().map(|(_, connection)| connection)
+    }
+
+    pub fn list_expired_names(&self) -> BTreeSet<String> {
+        let expired = self.list_connected().filter(|connection| connection.is_certificate_expired);
+        expired.map(|connection| connection.name.to_string()).collect()
     }
 
     pub fn get_authentic_marks(&self) -> ObservedMarks {

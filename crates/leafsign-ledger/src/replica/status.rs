@@ -108,6 +108,7 @@ impl Replica {
             store_min_latencies_us: Appended(self.stores.list_min_latencies_us()),
             key_encryption: Appended(Some(self.describe_key_encryption())),
             membership: Appended(Some(self.describe_membership())),
+            expired_signers: Appended(self.signers.list_expired_names()),
             pending_move: Appended(self.describe_pending_move()),
             archive_verification: Appended(self.describe_prefix_verification()),
         }

@@ -177,11 +177,12 @@ impl Snapshot {
         let (identity, leaves) = (&key.identity, &key.leaves);
         let (unspent, leaves_per_hour) =
             (leaves.get_unspent(), self.rates.get_leaves_per_hour(key_index));
-        let forecast_ms = (u128::from(unspent) * u128::from(HOUR_MS))
-            .checked_div(leaves_per_hour.into())
-            .and_then(|duration_ms| {
-                u64::try_from(duration_ms).ok()?.checked_add(header.clock.wall_time_ms)
-            });
+        let forecast_ms = (u128::from(unspent.saturating_sub(key.policy.held_leaves))
+            * u128::from(HOUR_MS))
+        .checked_div(leaves_per_hour.into())
+        .and_then(|duration_ms| {
+            u64::try_from(duration_ms).ok()?.checked_add(header.clock.wall_time_ms)
+        });
         let built_leaves =
             leaves.count_unspent_below(key.get_built_end().min(leaves.get_sector_end()));
         KeyStatus {

@@ -7,7 +7,7 @@ use leafsign_protocol::admin::KeyStatus;
 use super::snapshot::Snapshot;
 use crate::state::{Key, KeyIndex};
 
-/// Each key has 15 series.
+/// Each key has up to 17 series.
 const MAX_REPORTED_KEY_COUNT: usize = 1000;
 /// The alert on a key's capacity fires below one part in this many.
 const LOW_CAPACITY_DIVISOR: u64 = 5;
@@ -40,13 +40,13 @@ impl Snapshot {
     }
 }
 
-/// Returns whether an active key has few leaves left, or no built one.
+/// Returns whether an active key has few leaves left that are not held, or no built one.
 fn needs_attention(key: &Key) -> bool {
     let (leaves, unspent) = (&key.leaves, key.leaves.get_unspent());
     let built_end = key.get_built_end().min(leaves.get_sector_end());
     unspent > 0
         && !key.is_frozen
-        && (unspent < leaves.capacity / LOW_CAPACITY_DIVISOR
+        && (unspent.saturating_sub(key.policy.held_leaves) < leaves.capacity / LOW_CAPACITY_DIVISOR
             || leaves.count_unspent_below(built_end) == 0)
 }
 

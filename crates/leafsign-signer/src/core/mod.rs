@@ -560,6 +560,8 @@ impl Core {
             release: leafsign_protocol::RELEASE.into(),
             has_continuous_uptime: leafsign_protocol::Appended(self.session.has_opened()),
             details: leafsign_protocol::Appended(None),
+            // The driver knows it.
+            is_certificate_expired: Default::default(),
         };
         for slot in self.replicas.list_slots() {
             let mut heartbeat = heartbeat.clone();

@@ -83,7 +83,7 @@ async fn check_readiness(State(api): State<Arc<Api>>) -> ApiResult<&'static str>
     if api.is_draining.load(Ordering::Relaxed) {
         return Err(create_unavailable_problem("this signer is shutting down").into());
     }
-    api.engine.read_core(Core::check_ready)?;
+    api.engine.check_ready()?;
     Ok("ready\n")
 }
 

@@ -194,6 +194,7 @@ impl Connection {
             release: leafsign_protocol::RELEASE.into(),
             has_continuous_uptime: Default::default(),
             details: Default::default(),
+            is_certificate_expired: Default::default(),
         }));
         self.links.iter().for_each(|link| link.send(frame.clone(), Priority::Log));
     }

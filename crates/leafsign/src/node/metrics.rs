@@ -20,7 +20,7 @@ type KeyGauges = Family<[(&'static str, String); 1], Gauge<u64, AtomicU64>>;
 /// A metric's name, its help text, and how to read it.
 type KeyMetric = (&'static str, &'static str, fn(&KeyStatus) -> Option<u64>);
 
-const KEY_METRICS: [KeyMetric; 16] = [
+const KEY_METRICS: [KeyMetric; 17] = [
     ("capacity_leaves", "Leaves of the key", |key| Some(key.capacity)),
     ("spent_leaves", "Leaves bound to a message", |key| Some(key.spent)),
     ("skipped_leaves", "Leaves that will never be used", |key| Some(key.skipped)),
@@ -29,6 +29,7 @@ const KEY_METRICS: [KeyMetric; 16] = [
     }),
     ("recovery_leaves", "Leaves set aside for later generations", |key| Some(key.recovery_leaves)),
     ("remaining_leaves", "Leaves not spent, skipped or leased", |key| Some(key.remaining)),
+    ("held_leaves", "Last leaves, which sign only after a release", |key| Some(key.held_leaves)),
     ("reserved_leaves", "Unspent leaves that a restore would skip", |key| Some(key.reserved)),
     ("built_leaves", "Unspent leaves in built trees", |key| Some(key.built_leaves)),
     ("prebuilt_leaves", "Unspent leaves to keep built", |key| Some(key.prebuilt_leaves)),

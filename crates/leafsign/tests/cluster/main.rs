@@ -27,6 +27,7 @@ mod commands_limits;
 mod delayed_calls;
 mod deploy_files;
 mod examples;
+mod expiry;
 mod faults;
 mod generations;
 mod ignored_input;

@@ -61,17 +61,21 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
 
 /// Returns the warnings of `cluster status`.
 pub fn list_warnings(statuses: &[&ReplicaStatus]) -> Vec<String> {
+    // An empty state reports the first key, although it has no seeds.
+    let has_history = statuses.iter().any(|status| status.last_log.is_some());
     let statuses =
         Vec::from_iter(statuses.iter().filter_map(|it| Some((it.id.slot, it.key_encryption.0?))));
     let is_unused = |status: &KeyEncryptionStatus| {
         status.wrapping_key_number.is_some_and(|number| number < status.key_count)
     };
-    let unused_key = (!statuses.is_empty() && statuses.iter().all(|(_, it)| is_unused(it)))
-        .then(|| {
-            "a retired key-encryption key still wraps the seeds. The rotation starts once the ledger \
+    let unused_key = (has_history
+        && !statuses.is_empty()
+        && statuses.iter().all(|(_, it)| is_unused(it)))
+    .then(|| {
+        "a retired key-encryption key still wraps the seeds. The rotation starts once the ledger \
              serves, and every replica answers and has the new key."
-                .to_owned()
-        });
+            .to_owned()
+    });
     let rotation_warning = describe_different_keys(&statuses).or(unused_key);
     rotation_warning.into_iter().chain(describe_quarantined_files(&statuses)).collect()
 }

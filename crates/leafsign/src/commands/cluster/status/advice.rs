@@ -11,6 +11,7 @@ use leafsign_protocol::{LogPosition, Slot};
 use super::archive::{
     describe_missing_source, describe_partial_copies, describe_unverified_archive,
 };
+use super::expiry::{describe_expired_replicas, describe_expired_signers};
 use super::{ReplicaRow, State};
 use crate::commands::cluster::lost_records::describe_lost_records;
 use crate::operator::MISSING_ADDRESS;
@@ -68,7 +69,11 @@ fn assess_quorum(
         slots.filter(|slot| !is_voting(statuses, *slot)).map(|slot| slot.to_string()).collect();
     let fault = describe_store_fault(stores).or(describe_head_fault(statuses));
     let stall = describe_missing_source(statuses).or(describe_stall(statuses));
+    let expired_replicas = describe_expired_replicas(replicas);
     if statuses.iter().any(|status| status.readiness == Readiness::Ready) {
+        if let Some(advice) = describe_expired_signers(statuses).or(expired_replicas) {
+            return (State::Degraded, Some(advice));
+        }
         if let Some(advice) = fault.or(stall).or(describe_unverified_archive(statuses)) {
             return (State::Degraded, Some(advice));
         }
@@ -109,6 +114,10 @@ fn assess_quorum(
                 format!("{it} Only if `reservation_stores` names that generation's stores: {cause}")
             });
         return (State::Sealed, Some(advice));
+    }
+    if expired_replicas.is_some() {
+        let state = if statuses.is_empty() { State::Unknown } else { State::Unavailable };
+        return (state, expired_replicas);
     }
     let has_history = statuses.iter().any(|status| status.last_log.is_some());
     let advice = match fault.filter(|_| has_history && 2 * statuses.len() > replicas.len()) {

@@ -2,6 +2,7 @@
 
 mod advice;
 mod archive;
+mod expiry;
 mod placement;
 mod sectors;
 mod signers;
@@ -81,6 +82,8 @@ pub enum State {
     Degraded,
     Sealed,
     Unavailable,
+    /// This command refuses the replicas' expired certificates, while their established links may still work.
+    Unknown,
 }
 
 #[derive(Serialize)]
@@ -305,6 +308,7 @@ pub(super) mod tests {
             membership: Default::default(),
             key_encryption: Default::default(),
             pending_move: Default::default(),
+            expired_signers: Default::default(),
             regions: Default::default(),
             store_min_latencies_us: Default::default(),
         };
@@ -377,6 +381,24 @@ pub(super) mod tests {
             let tolerance = ClusterStatus::combine(rows.collect()).fault_tolerance;
             let survived = serde_json::json!(tolerance)["survived"].to_string();
             assert_eq!(survived.contains("memory_revert"), expected, "{survived}");
+        }
+    }
+
+    #[test]
+    fn warns_of_a_retired_key_only_if_a_replica_has_a_history() {
+        for last_log in [None, Some(Default::default())] {
+            let row = create_row(0, |status| {
+                status.last_log = last_log;
+                status.key_encryption.0 = Some(leafsign_protocol::operator::KeyEncryptionStatus {
+                    key_count: 2,
+                    fingerprint: Default::default(),
+                    wrapping_key_number: Some(1),
+                    is_disk_erased: true,
+                    has_quarantined_files: false,
+                });
+            });
+            let warnings = ClusterStatus::combine(vec![row]).warnings.join("\n");
+            assert_eq!(warnings.contains("retired key-encryption key"), last_log.is_some());
         }
     }
 

@@ -19,6 +19,7 @@ impl fmt::Display for ClusterStatus {
             State::Degraded => "degraded",
             State::Sealed => "sealed",
             State::Unavailable => "unavailable",
+            State::Unknown => "unknown",
         })?;
         if let Some(advice) = &self.advice {
             write!(formatter, ": {advice}")?;
