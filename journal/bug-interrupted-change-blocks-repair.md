@@ -20,4 +20,4 @@
 **Cost.** Each run of `cluster apply` adds one entry to the log. A rerun during a removal repeats its notice of one second.
 
 **Tests.** In the simulator: `replaces_a_replica_that_is_lost_during_a_move`, `adds_a_replica_during_a_move_before_it_removes_the_lost_one`, `cancels_a_removal_that_cannot_finish` and `cancellation_ends_a_change_that_waits_for_the_records`.
-On real processes: `refuses_a_second_run_beside_the_first`, `moves_the_stores_after_an_addition_was_given_up`, `replaces_a_machine_and_renews_the_certificates_during_an_unfinished_change` and `replaces_two_lost_machines_with_one_command`.
+On real processes: `refuses_other_commands_while_a_run_waits`, `moves_the_stores_after_an_addition_was_given_up`, `replaces_a_machine_and_renews_the_certificates_during_an_unfinished_change` and `replaces_two_lost_machines_with_one_command`.

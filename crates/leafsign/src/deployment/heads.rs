@@ -59,6 +59,11 @@ impl HeadPlacement {
         self
     }
 
+    pub(super) fn find_slot_region(&self, slot: Slot) -> Option<&str> {
+        let head = self.heads.iter().find(|head| head.slot == slot && !head.region.is_empty())?;
+        Some(&head.region)
+    }
+
     pub(super) fn save(&self, output_directory: &Path) -> anyhow::Result<()> {
         replace_file(&get_path(output_directory), &toml::to_string(self)?, SECRET_MODE)
     }

@@ -9,6 +9,7 @@
 
 mod heads;
 mod key_files;
+mod lock;
 mod registry;
 mod slots;
 mod spec;
@@ -30,8 +31,9 @@ use toml::{Table, Value};
 
 pub use self::heads::HeadPlacement;
 use self::key_files::{KeyFiles, uses_key_file};
+pub use self::lock::DirectoryLock;
 use self::registry::{AUTHORITY_DIRECTORY, KEY_ENCRYPTION_KEY_FILE, Registry};
-pub use self::slots::{change_slots, keep_slots};
+pub use self::slots::change_slots;
 pub use self::spec::{Node, Spec};
 use self::unfinished_change::{
     has_unfinished_change, keep_layout, record_change_end, record_change_start, select_slots,
@@ -114,7 +116,7 @@ pub fn write_deployment(
     {
         spec.get_head_placement().save(output_directory)?;
     }
-    let is_new_series = registry.merge_output(output_directory)?;
+    let is_new_series = merge_output(&mut registry, spec, output_directory)?;
     let nodes = spec.list_nodes().map(|node| (node.role, &*node.name, &*node.certificate_hosts));
     let identities: Vec<_> =
         nodes.chain(OPERATORS.map(|(role, name)| (role, name, &[][..]))).collect();
@@ -183,7 +185,7 @@ pub fn write_new_nodes(
     let mut registry = open_registry(output_directory, spec.ledgers.iter().any(uses_key_file))?;
     let key_files = KeyFiles::open(spec, output_directory)?;
     ensure!(
-        !registry.merge_output(output_directory)?,
+        !merge_output(&mut registry, spec, output_directory)?,
         "the authority directory is a restored copy, so every earlier certificate is revoked. First run \
          `leafsign cluster init` with the spec of the running cluster, and install its files"
     );
@@ -232,15 +234,24 @@ pub fn load_deployed_spec(
     changes: &Changes,
 ) -> anyhow::Result<Spec> {
     let (spec, recorded) = (Spec::load(path)?, read_ledger_addresses(output_directory)?);
+    let heads = HeadPlacement::load(output_directory)?.unwrap_or_default();
     let replaced_indexes =
         Vec::from_iter((0..recorded.len()).filter(|it| changes.replaces_ledger(*it)));
     let spec = match changes.keeps_layout(output_directory) {
         true => {
             spec.with_slots(|entries, it| select_slots(entries, it, &replaced_indexes), &recorded)?
         }
-        false => spec.with_slots(keep_slots, &recorded)?,
+        false => spec.with_present_slots(&recorded, &heads)?,
     };
-    spec.with_heads(&HeadPlacement::load(output_directory)?.unwrap_or_default())
+    let has_unknown_slot = !recorded.is_empty()
+        && spec.get_slots().iter().any(|it| usize::from(it.0) >= recorded.len());
+    // A restore moves each head to the store that the files name.
+    ensure!(
+        !(changes.may_move_ledgers && has_unknown_slot && spec.needs_head_placement()),
+        "the authority is a copy from before a change of the ledgers, so it does not know the stores of their \
+         heads; set `head_stores` in the spec, with a store of its own region for each ledger"
+    );
+    spec.with_heads(&heads)
 }
 
 /// Returns the path of `node`'s configuration file.
@@ -270,6 +281,19 @@ fn open_registry(output_directory: &Path, has_key_file: bool) -> anyhow::Result<
             .with_context(|| format!("cannot write to {}", output_directory.display()))?;
     }
     Registry::open(output_directory)
+}
+
+/// Returns whether a restored authority has revoked the nodes' certificates. An earlier run may have begun that
+/// series, and ended before it reported it.
+fn merge_output(
+    registry: &mut Registry,
+    spec: &Spec,
+    output_directory: &Path,
+) -> anyhow::Result<bool> {
+    let is_new_series = registry.merge_output(output_directory)?;
+    let names = spec.list_nodes().map(|node| &*node.name).chain(OPERATORS.map(|(_, name)| name));
+    let mut directories = names.map(|name| output_directory.join(name));
+    Ok(is_new_series || directories.any(|it| registry.has_earlier_series(&it)))
 }
 
 /// Both lists are by slot.

@@ -186,6 +186,12 @@ impl Registry {
         Ok(is_new_series)
     }
 
+    /// Returns whether `node_directory` holds a certificate of an earlier series.
+    pub fn has_earlier_series(&self, node_directory: &Path) -> bool {
+        let pem = read_text(&list_tls_files(node_directory).certificate_file).unwrap_or_default();
+        parse_certificate(&pem).is_ok_and(|info| info.series < self.contents.series)
+    }
+
     /// Returns the replicas' addresses as of the previous run; empty before the first.
     pub fn get_ledger_addresses(&self) -> &[String] {
         &self.contents.ledgers

@@ -3,6 +3,8 @@
 //!
 //! Every list of addresses here is by slot, like a configuration's `ledgers`.
 
+use std::collections::BTreeSet;
+
 use anyhow::{bail, ensure};
 use leafsign_protocol::{REMOVED_ADDRESS, Slot, SlotSet};
 
@@ -26,8 +28,14 @@ pub fn assign_first_slots(entries: &[LedgerEntry]) -> anyhow::Result<Vec<String>
     Ok(addresses)
 }
 
-/// Returns the same slots as in `previous`. Those whose address is gone get the new addresses, in order.
-pub fn keep_slots(entries: &[LedgerEntry], previous: &[String]) -> anyhow::Result<Vec<String>> {
+/// Returns the same slots as in `previous`. Those whose address is gone get the new addresses, first by
+/// region and then in order. `regions` has the region of each of `entries`.
+pub fn keep_slots<'a>(
+    entries: &[LedgerEntry],
+    regions: &[&str],
+    previous: &[String],
+    find_previous_region: impl Fn(Slot) -> Option<&'a str>,
+) -> anyhow::Result<Vec<String>> {
     if previous.is_empty() || entries.iter().any(|(_, slot)| slot.is_some()) {
         let mut addresses = assign_first_slots(entries)?;
         addresses.resize(addresses.len().max(previous.len()), REMOVED_ADDRESS.to_owned());
@@ -35,13 +43,35 @@ pub fn keep_slots(entries: &[LedgerEntry], previous: &[String]) -> anyhow::Resul
     }
     let count = SlotSet::from_addresses(previous).len();
     ensure!(count == entries.len(), "{}", describe_other_count(count, entries.len()));
-    let mut new_addresses = entries.iter().map(|(it, _)| it).filter(|it| !previous.contains(it));
-    let choose_address =
-        |address: &String| match address == REMOVED_ADDRESS || is_listed(entries, address) {
-            true => address.clone(),
-            false => new_addresses.next().expect("both have the same count").clone(),
-        };
-    Ok(previous.iter().map(choose_address).collect())
+    let new_entries = entries.iter().map(|(it, _)| it).zip(regions);
+    let mut new_entries = Vec::from_iter(new_entries.filter(|(it, _)| !previous.contains(it)));
+    let (slots, mut addresses) = (SlotSet::from_addresses(previous), previous.to_vec());
+    let mut free_slots =
+        Vec::from_iter(slots.iter().filter(|it| !is_listed(entries, &previous[usize::from(it.0)])));
+    free_slots.retain(|slot| {
+        let index =
+            new_entries.iter().position(|(_, it)| Some(**it) == find_previous_region(*slot));
+        index
+            .map(|it| addresses[usize::from(slot.0)].clone_from(new_entries.remove(it).0))
+            .is_none()
+    });
+    // A slot keeps its head's store. Only the slots of a new cluster follow the order of the regions.
+    let list_regions =
+        |slots: Vec<Slot>| Vec::from_iter(slots.into_iter().filter_map(&find_previous_region));
+    let (free_regions, mut all_regions) =
+        (list_regions(free_slots.clone()), list_regions(slots.iter().collect()));
+    all_regions.dedup();
+    let is_first_order = slots.len() == previous.len()
+        && all_regions.len() == BTreeSet::from_iter(&all_regions).len();
+    ensure!(
+        is_first_order || BTreeSet::from_iter(free_regions).len() <= 1,
+        "several regions have new names and new addresses, so their slots are unknown; keep the regions' names, \
+         or give each ledger its `slot`"
+    );
+    for (slot, (address, _)) in free_slots.into_iter().zip(new_entries) {
+        addresses[usize::from(slot.0)].clone_from(address);
+    }
+    Ok(addresses)
 }
 
 /// Removes the slots of `previous` whose address is gone, and gives each new address an unused slot.
@@ -104,12 +134,37 @@ mod tests {
         }
     }
 
+    /// Each argument has the addresses, and the region of each.
+    fn keep_slots(spec: (&str, &str), previous: (&str, &str)) -> anyhow::Result<String> {
+        let regions = Vec::from_iter((0..spec.1.len()).map(|index| &spec.1[index..=index]));
+        let find_region = |slot: Slot| previous.1.get(usize::from(slot.0)..=usize::from(slot.0));
+        let addresses = super::keep_slots(
+            &parse_entries(spec.0),
+            &regions,
+            &parse_addresses(previous.0),
+            find_region,
+        )?;
+        Ok(addresses.concat().replace(REMOVED_ADDRESS, "-"))
+    }
+
     #[test]
     fn rerun_moves_only_the_slots_whose_address_is_gone() {
-        let previous = parse_addresses("a-cd");
-        assert_eq!(keep_slots(&parse_entries("dxa"), &previous).unwrap(), parse_addresses("a-xd"));
-        let error = keep_slots(&parse_entries("ac"), &previous).unwrap_err();
+        assert_eq!(keep_slots(("dxa", "rrr"), ("a-cd", "")).unwrap(), "a-xd");
+        let error = keep_slots(("ac", "rr"), ("a-cd", "")).unwrap_err();
         assert!(error.to_string().contains("has 3 ledgers, not 2"), "{error}");
+    }
+
+    #[test]
+    fn new_address_takes_a_slot_of_its_region() {
+        let (grown, exchanged) = (("abcdef", "xyzxyz"), ("-bcd", "xyzx"));
+        assert_eq!(keep_slots(("ghijkl", "xxyyzz"), grown).unwrap(), "gikhjl");
+        assert_eq!(keep_slots(("ghi", "xyz"), exchanged).unwrap(), "-hig");
+        assert_eq!(keep_slots(("ghi", "wyz"), exchanged).unwrap(), "-hig");
+        assert_eq!(keep_slots(("ghij", "uuvv"), ("abcd", "xxyy")).unwrap(), "ghij");
+        for previous in [exchanged, ("abc", "xyx")] {
+            let error = keep_slots(("ghi", "uvw"), previous).unwrap_err();
+            assert!(error.to_string().contains("give each ledger its `slot`"), "{error}");
+        }
     }
 
     #[test]

@@ -17,7 +17,7 @@ use serde::Deserialize;
 use toml::{Table, Value};
 
 use super::heads::HeadPlacement;
-use super::slots::{LedgerEntry, assign_first_slots};
+use super::slots::{LedgerEntry, assign_first_slots, keep_slots};
 use crate::node::{HEADS_FIELD, STORES_FIELD, check_head_stores, parse_store_urls};
 
 const DEFAULT_LEDGER_PORT: u16 = 7100;
@@ -114,6 +114,26 @@ impl Spec {
     ) -> anyhow::Result<Self> {
         let addresses = assign_slots(&self.file.list_ledger_entries()?, previous_addresses)?;
         Self::from_file(&self.path, self.file.clone(), addresses)
+    }
+
+    /// Gives the ledgers the slots of `previous_addresses`. A new address takes a slot of its region in `previous`.
+    pub fn with_present_slots(
+        &self,
+        previous_addresses: &[String],
+        previous: &HeadPlacement,
+    ) -> anyhow::Result<Self> {
+        let regions = self.regions.iter().flat_map(|it| vec![it.name.as_str(); it.ledgers.len()]);
+        let (regions, find_region) =
+            (Vec::from_iter(regions), |slot| previous.find_slot_region(slot));
+        self.with_slots(
+            |entries, it| keep_slots(entries, &regions, it, find_region),
+            previous_addresses,
+        )
+    }
+
+    /// Returns whether the file leaves it open which store holds which head.
+    pub(super) fn needs_head_placement(&self) -> bool {
+        self.file.head_stores.is_none() && self.reservation_stores.len() > 1
     }
 
     /// Unless the file has `head_stores`, keeps each store in the region that `previous` shows for it.

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 
 use crate::deployment::{
-    Changes, OPERATOR_FILE, OPERATORS, Report, Spec, has_authority, load_deployed_spec,
-    read_ledger_addresses, write_deployment,
+    Changes, DirectoryLock, OPERATOR_FILE, OPERATORS, Report, Spec, has_authority,
+    load_deployed_spec, read_ledger_addresses, write_deployment,
 };
 use crate::files::get_parent_directory;
 use crate::operator::OperatorOptions;
@@ -48,8 +48,10 @@ pub fn run_init(args: InitArgs, options: &GlobalOptions) -> anyhow::Result<()> {
         replaced_nodes: &[],
         may_move_ledgers: args.move_ledgers,
     };
-    let spec = load_deployed_spec(&args.spec, &args.output_directory, &changes)?;
     let is_new = !has_authority(&args.output_directory);
+    let _lock =
+        (!is_new).then(|| DirectoryLock::lock_for_update(&args.output_directory)).transpose()?;
+    let spec = load_deployed_spec(&args.spec, &args.output_directory, &changes)?;
     let layout = spec.get_store_layout();
     // An existing cluster must be able to renew its certificates.
     if is_new {
@@ -84,6 +86,7 @@ pub fn run_init(args: InitArgs, options: &GlobalOptions) -> anyhow::Result<()> {
 
 pub async fn run_replace(args: ReplaceArgs, options: &GlobalOptions) -> anyhow::Result<()> {
     let directory = find_output_directory(&args.operator)?;
+    let _lock = DirectoryLock::lock_for_update(directory)?;
     let changes = Changes { replaced_nodes: &args.nodes, ..Changes::default() };
     let spec = load_deployed_spec(&args.spec, directory, &changes)?;
     let nodes = Vec::from_iter(spec.list_nodes().filter(|node| args.nodes.contains(&node.name)));

@@ -8,7 +8,7 @@ use leafsign_protocol::operator::{MoveOptions, OperatorRequest, ReplicaStatus, S
 use leafsign_store::StoreUrl;
 
 use super::status::ClusterStatus;
-use crate::deployment::{HeadPlacement, Spec, keep_slots};
+use crate::deployment::{HeadPlacement, Spec};
 use crate::files::get_parent_directory;
 use crate::operator::{Operator, OperatorOptions};
 use crate::output::print_result;
@@ -103,7 +103,7 @@ pub async fn run_move(args: MoveArgs, options: &GlobalOptions) -> anyhow::Result
     let operator = args.operator.connect().await?;
     let addresses = operator.list_addresses().await?;
     let heads = find_head_placement(&operator, &args.operator).await?;
-    let spec = spec.with_slots(keep_slots, &addresses)?.with_heads(&heads)?;
+    let spec = spec.with_present_slots(&addresses, &heads)?.with_heads(&heads)?;
     let slots = Appended(Some(spec.get_slots()));
     let Spec { reservation_stores, head_stores, .. } = spec;
     let urls: Vec<_> = reservation_stores.iter().map(ToString::to_string).collect();

@@ -69,12 +69,14 @@ fn moves_the_stores_after_an_addition_was_given_up() {
 }
 
 #[test]
-fn refuses_a_second_run_beside_the_first() {
+fn refuses_other_commands_while_a_run_waits() {
     let mut cluster = ChangingCluster::start();
     cluster.write_spec(&[0, 1, 3]);
     let process = cluster.get_cluster().spawn_command(["cluster", "apply", "spec.toml"]);
     wait_until("the first run waits", || process.read_log().contains("Copy ").then_some(()));
-    cluster.recorded.assert_failure(APPLY, "another `leafsign cluster apply` runs");
+    for command in [APPLY, "leafsign cluster init spec.toml --output-directory ."] {
+        cluster.recorded.assert_failure(command, "another command");
+    }
 }
 
 #[test]

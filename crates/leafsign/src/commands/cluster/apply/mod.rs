@@ -6,7 +6,6 @@
 mod plan;
 mod progress;
 
-use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -20,7 +19,8 @@ use self::progress::{Observation, wait_for_cluster};
 use super::init::{find_output_directory, print_report};
 use crate::GlobalOptions;
 use crate::deployment::{
-    Changes, HeadPlacement, Spec, read_ledger_addresses, write_deployment, write_new_nodes,
+    Changes, DirectoryLock, HeadPlacement, Spec, read_ledger_addresses, write_deployment,
+    write_new_nodes,
 };
 use crate::operator::{Operator, OperatorOptions};
 use crate::output::{print_result, quote_path};
@@ -44,7 +44,7 @@ pub struct Args {
 
 pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     let (spec, directory) = (Spec::load(&args.spec)?, find_output_directory(&args.operator)?);
-    let _lock = (!args.dry_run).then(|| lock_directory(directory)).transpose()?;
+    let _lock = (!args.dry_run).then(|| DirectoryLock::lock_for_change(directory)).transpose()?;
     let operator = args.operator.connect().await?;
     let recorded_addresses = read_ledger_addresses(directory)?;
     operator.add_addresses(&recorded_addresses);
@@ -128,18 +128,6 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         quote_path(&directory.join("authority"))
     );
     print_report(&spec, directory, &report, &next_steps, options)
-}
-
-/// Two runs would each remove what the other adds. The lock ends with the returned file.
-fn lock_directory(directory: &Path) -> anyhow::Result<File> {
-    let file = File::open(directory)?;
-    match file.try_lock() {
-        Err(TryLockError::WouldBlock) => bail!(
-            "another `leafsign cluster apply` runs in {}; wait for it, or stop it",
-            quote_path(directory)
-        ),
-        result => Ok(result.map(|()| file)?),
-    }
 }
 
 /// Ends what an earlier run has requested and the leader can still undo. The plan repeats it if the spec
