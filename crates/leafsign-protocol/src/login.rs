@@ -122,7 +122,7 @@ impl Login {
         TokenHash(Sha256::digest(crate::encode(&("login subject", values, &self.team))).into())
     }
 
-    /// Checks `nbf` and `exp` against the ledger's clock. The signer has checked them against its own,
+    /// Checks `nbf` and `exp` against the ledger's clock. The signer has checked `exp` against its own,
     /// which is behind after it resumes from a snapshot.
     pub fn check_validity_period(&self, wall_time_ms: u64) -> Result<(), Refusal> {
         let get_seconds = |name| self.claims.get(name)?.parse::<f64>().ok();

@@ -90,8 +90,9 @@ impl UnverifiedToken {
         validation.set_required_spec_claims(&["exp", "iss", "sub", "aud"]);
         validation.set_issuer(&[&self.issuer]);
         validation.leeway = CLOCK_TOLERANCE_SECONDS;
-        // The ledger compares the audience with its rules.
-        (validation.validate_aud, validation.validate_nbf) = (false, true);
+        // The ledger compares the audience with its rules, and `nbf` with its clock. This signer's clock
+        // is behind after it resumes from a snapshot.
+        (validation.validate_aud, validation.validate_nbf) = (false, false);
         let is_candidate = |Jwk { common, .. }: &&Jwk| {
             self.header
                 .kid
@@ -110,12 +111,14 @@ impl UnverifiedToken {
         let keys =
             keys.iter().filter(is_candidate).filter_map(|key| DecodingKey::from_jwk(key).ok());
         for key in keys.filter(|key| key.family() == self.header.alg.family()) {
-            match jsonwebtoken::decode(&self.text, &key, &validation) {
+            match jsonwebtoken::decode::<Map<_, _>>(&self.text, &key, &validation) {
+                Ok(token) if token.claims.get("nbf").is_some_and(|start| !start.is_number()) => {
+                    return Err(refuse_token("is invalid: `nbf` is not a number"));
+                }
                 Ok(token) => return Ok(Some(VerifiedToken::new(&token.claims))),
                 Err(error) => match error.kind() {
                     ErrorKind::InvalidSignature => {}
                     ErrorKind::ExpiredSignature => return Err(refuse_token("has expired")),
-                    ErrorKind::ImmatureSignature => return Err(refuse_token("is not valid yet")),
                     _ => return Err(refuse_token(format_args!("is invalid: {error}"))),
                 },
             }

@@ -26,7 +26,7 @@ def encode_base64_url(data: bytes) -> str:
 def create_id_token(issuer: str, key_id: str) -> str:
     header = {"alg": "RS256", "kid": key_id, "x5t": "unused"}
     claims = {"iss": issuer, "aud": "leafsign", "sub": "job", "project_path": "acme/boot"}
-    parts = [header, {**claims, "exp": int(time.time()) + 3600}]
+    parts = [header, {**claims, "nbf": int(time.time()), "exp": int(time.time()) + 3600}]
     text = ".".join(encode_base64_url(json.dumps(part).encode()) for part in parts)
     return f"{text}.{encode_base64_url(run_openssl('dgst -sha256 -sign key.pem', text.encode()))}"
 
@@ -35,7 +35,7 @@ def main() -> None:
     os.chdir(sys.argv[1])
     run_openssl(
         "req -x509 -newkey rsa:2048 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
-        " -keyout key.pem -out certificate.pem"
+        " -not_before 20200101000000Z -keyout key.pem -out certificate.pem"
     )
     modulus = bytes.fromhex(run_openssl("rsa -in key.pem -noout -modulus").decode().split("=")[1])
     forms: dict[str, dict[str, object]] = {

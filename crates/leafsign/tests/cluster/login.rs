@@ -272,4 +272,11 @@ fn reads_real_key_set_forms_from_an_issuer_with_a_self_signed_certificate() {
         fixture.run_shell(&format!("{} # {form}", format_sign_command(id_token.as_str().unwrap())));
     }
     assert_eq!(fixture.run_json("token list boot")["tokens"].as_array().unwrap().len(), 4);
+
+    // The tokens' `nbf` is in the future by the clocks of signers that have resumed from a snapshot.
+    for signer in &fixture.cluster.signers {
+        signer.kill();
+        crate::recovery_fixture::start_with_clock_offset(signer, "-180s");
+    }
+    fixture.run_shell(&format_sign_command(output["tokens"]["plain"].as_str().unwrap()));
 }
