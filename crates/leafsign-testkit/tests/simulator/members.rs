@@ -1,6 +1,7 @@
 //! Additions and removals of replicas (C1 to C3).
 
 use leafsign_ledger::layout_change::Step;
+use leafsign_protocol::signer::Readiness;
 use leafsign_protocol::{ReplicaChange, Slot, SlotSet};
 use leafsign_testkit::simulator::{Fault, NodeId, SeedRunner, Settings, World, run_member_seed};
 
@@ -264,5 +265,28 @@ fn restarted_signer_serves_with_two_of_three_voters_beside_a_new_replica() {
         world.run_for(200)?;
         assert!(try_sign_within(world, 5000)?, "the restarted signer does not sign");
         remove_replica(world, 3)
+    });
+}
+
+/// `cluster apply` gives a new replica a file with the target's replicas, here only itself.
+#[test]
+#[should_panic(expected = "known issue: a new replica reports a seal during a partition")]
+fn known_issue_reports_no_seal_on_a_new_replica_that_is_cut_off() {
+    assert_passes(&create_member_settings(), |world| {
+        add_replica(world, 3)?;
+        world.settings.configured_slots = Some(SlotSet::from_iter([Slot(3)]));
+        kill(world, list_nodes(3..4), 100);
+        keep_signing(world, 2000)?;
+        world.configure_members();
+        let (nodes, cut) = (list_nodes(3..4), leafsign_testkit::simulator::Cut::Drop);
+        world.inject_fault(Fault::Partition { nodes, cut, duration_ms: 8000 });
+        let has_seal = |world: &World| {
+            world.list_statuses().any(|status| matches!(status.readiness, Readiness::Sealed(_)))
+        };
+        assert!(
+            !world.run_until(7000, has_seal)?,
+            "known issue: a new replica reports a seal during a partition"
+        );
+        Ok(())
     });
 }
