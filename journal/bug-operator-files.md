@@ -1,6 +1,6 @@
 # Bugs in the operator's files
 
-Found by a model-made test of the operator's tools, on the processes of release 0.5.0. Status: all open.
+Found by a model-made test of the operator's tools, on the processes of release 0.5.0. Status: the first two are fixed, and the others are open.
 
 ## A rerun does not announce a new certificate series
 
@@ -12,9 +12,9 @@ Every earlier certificate is revoked, but the output lacks that notice, and the 
 
 **Cause.** `merge_output` in `crates/leafsign/src/deployment/registry.rs` saves the series before its caller refuses or reports it.
 
-**Proposed fix.** Save nothing before a refusal. Record that a series is unannounced until a run has printed it.
+**Fix.** Each command reports the series while a node of the spec has a certificate of an earlier one. That needs no further record, and has no cost.
 
-Test: `known_issue_announces_a_new_certificate_series_after_a_refused_command`
+Test: `announces_a_new_certificate_series_after_a_refused_command`
 
 ## `cluster apply` undoes a concurrent `cluster init`
 
@@ -27,9 +27,10 @@ That happened in 2 of 2 runs, and in 0 of 2 with step 2 last.
 
 **Cause.** `run` in `crates/leafsign/src/commands/cluster/apply/mod.rs` reads the spec once, and writes all files from it at the end. It holds no lock in between.
 
-**Proposed fix.** Refuse that last write if the spec has changed, and advise a rerun. A lock for the whole command would also block an urgent revocation.
+**Fix.** `cluster apply` locks the output directory, and `cluster init` and `cluster replace` refuse it meanwhile. A comparison of the spec before the last write would miss a command that was given another file.
+The cost is that an urgent revocation must first stop `cluster apply`, which is safe at any step.
 
-Test: `known_issue_keeps_the_removal_of_a_signer_during_an_apply`
+Test: `keeps_the_removal_of_a_signer_during_an_apply`
 
 ## A missing part of the index copy is neither reported nor repaired
 

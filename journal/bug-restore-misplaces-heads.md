@@ -1,6 +1,6 @@
 # Bug: a restore puts heads in other regions
 
-Found by a model-made test of the operator's tools, on the processes of release 0.5.0. Status: open.
+Found by a model-made test of the operator's tools, on the processes of release 0.5.0. Status: fixed.
 
 ## New machines
 
@@ -13,9 +13,9 @@ It went on in 3 of 3 runs with the same layouts and no `cluster apply`. On loopb
 
 **Cause.** `keep_slots` in `crates/leafsign/src/deployment/slots.rs` gives the freed slots to the new addresses in order. `find_region` in `heads.rs` takes that for renamed regions.
 
-**Proposed fix.** Give a freed slot to an address in its recorded region. If that is ambiguous, refuse, and ask for each `slot`.
+**Fix.** A new address takes a freed slot of its recorded region. If several regions are renamed too, and the slots are not those of a new cluster, the command asks for each `slot`.
 
-Test: `known_issue_keeps_each_slot_in_its_region_on_new_machines`
+Tests: `keeps_each_slot_in_its_region_on_new_machines`, `new_address_takes_a_slot_of_its_region`
 
 ## An outdated authority
 
@@ -26,6 +26,7 @@ The heads' stores by slot change from 0, 1, 2, 3, 4, 5 to 0, 2, 4, 1, 3, 5, and 
 
 **Cause.** Without `heads.toml`, `Spec::from_file` places the heads by the order of the stores. A restore moves each head to its configured store.
 
-**Proposed fix.** Let a restore keep the heads where the records have them, unless `head_stores` is stated. List any move in its plan.
+**Fix.** `cluster init --move-ledgers` asks for `head_stores` if the spec has a slot that the authority never had.
+A restore that keeps the heads where the records have them would need no question. It was not built, since the claim of a head and its transfer are one step of the restore.
 
-Test: `known_issue_keeps_the_heads_in_a_restore_with_an_outdated_authority`
+Test: `keeps_the_heads_in_a_restore_with_an_outdated_authority`

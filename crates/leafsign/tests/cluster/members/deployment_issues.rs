@@ -1,4 +1,4 @@
-//! Known issues of the files that `cluster init` and `cluster apply` write.
+//! The files that `cluster init` and `cluster apply` write.
 
 use leafsign_protocol::operator::ReplicaStatus;
 use leafsign_testkit::cluster::{Cluster, Node, wait_until};
@@ -32,8 +32,7 @@ fn list_head_urls(cluster: &Cluster) -> Vec<String> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: --move-ledgers gives slots to other regions")]
-fn known_issue_keeps_each_slot_in_its_region_on_new_machines() {
+fn keeps_each_slot_in_its_region_on_new_machines() {
     let cluster = start_grown_cluster();
     let read_regions = || cluster.recorded.run_shell("grep ^regions ledger-0/config.toml");
     let expected = read_regions();
@@ -43,16 +42,11 @@ fn known_issue_keeps_each_slot_in_its_region_on_new_machines() {
         grep -q 127.0.0.2: spec.toml
         {INIT} --move-ledgers || true"
     ));
-    assert_eq!(
-        read_regions(),
-        expected,
-        "known issue: --move-ledgers gives slots to other regions"
-    );
+    assert_eq!(read_regions(), expected, "--move-ledgers gives slots to other regions");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restore with an outdated authority moves the heads")]
-fn known_issue_keeps_the_heads_in_a_restore_with_an_outdated_authority() {
+fn keeps_the_heads_in_a_restore_with_an_outdated_authority() {
     let cluster = start_grown_cluster();
     let (recorded, nodes) = (&cluster.recorded, cluster.get_cluster());
     let expected = list_head_urls(nodes);
@@ -62,8 +56,10 @@ fn known_issue_keeps_the_heads_in_a_restore_with_an_outdated_authority() {
     for (slot, Node { address, .. }) in nodes.ledgers.iter().enumerate() {
         recorded.run_shell(&format!("sed -i 's/\"{address}\"/&, slot = {slot}/' spec.toml"));
     }
+    recorded.run_shell("rm -r authority && mv offline authority");
+    recorded.assert_failure(&format!("{INIT} --move-ledgers"), "set `head_stores`");
     recorded.run_shell(&format!(
-        "rm -r authority && mv offline authority
+        "sed -i '1i head_stores = [0, 3, 1, 4, 2, 5]' spec.toml
         {INIT} --move-ledgers
         leafsign cluster restore --backup backup --data-dir data/ledger-0"
     ));
@@ -73,29 +69,28 @@ fn known_issue_keeps_the_heads_in_a_restore_with_an_outdated_authority() {
     assert_eq!(
         list_head_urls(nodes),
         expected,
-        "known issue: a restore with an outdated authority moves the heads"
+        "a restore with an outdated authority moves the heads"
     );
 }
 
 #[test]
-#[should_panic(expected = "known issue: a rerun does not announce a new certificate series")]
-fn known_issue_announces_a_new_certificate_series_after_a_refused_command() {
+fn announces_a_new_certificate_series_after_a_refused_command() {
     let ChangingCluster { recorded, .. } = &ChangingCluster::start();
     recorded.run_shell(&format!(
         "cp -a authority offline
         {INIT} --renew
         rm -r authority && mv offline authority"
     ));
-    recorded.assert_failure(APPLY, "First run `leafsign cluster init`");
+    (0..2).for_each(|_| recorded.assert_failure(APPLY, "First run `leafsign cluster init`"));
     assert!(
         recorded.run_shell(INIT).contains("every earlier certificate is revoked"),
-        "known issue: a rerun does not announce a new certificate series"
+        "a rerun does not announce a new certificate series"
     );
+    assert!(!recorded.run_shell(INIT).contains("revoked"));
 }
 
 #[test]
-#[should_panic(expected = "known issue: cluster apply undoes a concurrent cluster init")]
-fn known_issue_keeps_the_removal_of_a_signer_during_an_apply() {
+fn keeps_the_removal_of_a_signer_during_an_apply() {
     let mut cluster = ChangingCluster::start();
     cluster.write_spec(&[0, 1, 2, 3, 4]);
     let process = cluster.get_cluster().spawn_command(["cluster", "apply", "spec.toml"]);
@@ -114,7 +109,7 @@ fn known_issue_keeps_the_removal_of_a_signer_during_an_apply() {
     let endpoints = cluster.recorded.fixture.load_config().endpoints;
     assert!(
         !(is_removed && endpoints.contains(&signer.get_endpoint())),
-        "known issue: cluster apply undoes a concurrent cluster init"
+        "cluster apply undoes a concurrent cluster init"
     );
 }
 

@@ -54,35 +54,3 @@ fn replaces_two_lost_machines_with_one_command() {
     cluster.get_cluster().ledgers[3..].iter().for_each(Node::start);
     cluster.assert_ready();
 }
-
-#[test]
-fn old_authority_needs_the_stores_of_the_heads_and_reports_its_new_series() {
-    let mut cluster = ChangingCluster::start();
-    cluster.recorded.run_shell("cp -Rp authority offline");
-    cluster.apply_slots(&[0, 1, 2, 3]);
-    let addresses =
-        cluster.get_cluster().ledgers.iter().map(|node| format!("{:?}", node.address.to_string()));
-    let ledgers = Vec::from_iter(
-        (0..).zip(addresses).map(|(slot, it)| format!("{{ host = {it}, slot = {slot} }}")),
-    );
-    let mut spec: toml::Table = toml::from_str(
-        &std::fs::read_to_string(cluster.get_cluster().directory().join("spec.toml")).unwrap(),
-    )
-    .unwrap();
-    let table: toml::Table =
-        toml::from_str(&format!("ledgers = [{}]", ledgers.join(", "))).unwrap();
-    spec["regions"][0]["ledgers"] = table["ledgers"].clone();
-    std::fs::write(cluster.get_cluster().directory().join("stated.toml"), spec.to_string())
-        .unwrap();
-    cluster.recorded.run_shell("rm -r authority && mv offline authority");
-
-    // The refusal starts the new series, which `cluster init` must still report.
-    (0..2).for_each(|_| cluster.recorded.assert_failure(APPLY, "a restored copy"));
-    let init = "leafsign cluster init stated.toml --output-directory . --move-ledgers";
-    cluster.recorded.assert_failure(init, "set `head_stores`");
-    let output = cluster
-        .recorded
-        .run_shell(&format!("sed -i '1i head_stores = [0, 1, 2, 3]' stated.toml && {init}"));
-    assert!(output.contains("every earlier certificate is revoked"), "{output}");
-    assert!(!cluster.recorded.run_shell(init).contains("revoked"));
-}
