@@ -47,14 +47,10 @@ pub fn has_later_stores(peer: &PeerStatus, header: &Header, set_number: u64) -> 
             || peer.head.0.is_some_and(|head| head.set_number > set_number))
 }
 
-/// Returns whether the peers in `statuses` can commit while this replica transfers its head. One or
+/// Returns whether the peers of `voting_slots` can commit while this replica transfers its head. One or
 /// two replicas never can, so they pause for the transfer.
-pub fn can_spare_vote<'a>(
-    voter_slots: SlotSet,
-    statuses: impl Iterator<Item = &'a PeerStatus>,
-) -> bool {
-    let ready_slots = statuses.filter(|status| status.is_ready).map(|status| status.disk.id.slot);
-    voter_slots.len() <= 2 || voter_slots.has_majority(ready_slots)
+pub fn can_spare_vote(voter_slots: SlotSet, voting_slots: impl Iterator<Item = Slot>) -> bool {
+    voter_slots.len() <= 2 || voter_slots.has_majority(voting_slots)
 }
 
 /// Returns whether the sender of `status` votes with a head in the store that `layout` gives it.
@@ -145,11 +141,8 @@ mod tests {
     #[test]
     fn spares_a_vote_only_beside_a_ready_majority_or_with_at_most_two_voters() {
         let can_spare = |voter_count, ready: [bool; 2]| {
-            let statuses = (1..).zip(ready).map(|(slot, is_ready)| PeerStatus {
-                is_ready,
-                ..create_voter_status(create_head(slot, None))
-            });
-            can_spare_vote(SlotSet::from_count(voter_count), Vec::from_iter(statuses).iter())
+            let slots = (1..).map(Slot).zip(ready).filter(|(_, is_ready)| *is_ready);
+            can_spare_vote(SlotSet::from_count(voter_count), slots.map(|(slot, _)| slot))
         };
         assert!(can_spare(3, [true, true]) && can_spare(2, [false, false]));
         assert!(!can_spare(3, [true, false]) && !can_spare(4, [true, true]));

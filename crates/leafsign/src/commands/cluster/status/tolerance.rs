@@ -9,6 +9,7 @@ use leafsign_protocol::operator::{ReplicaStatus, StoreState, StoreStatus};
 use serde::Serialize;
 
 use super::advice::is_voting;
+use super::archive::list_full_copies;
 use super::placement::{list_remote_heads, merge_regions};
 
 /// Each stands for the worst choice of its replica, store or region.
@@ -49,6 +50,7 @@ struct Layout {
 struct Replica {
     slot: Slot,
     is_voting: bool,
+    is_full_copy: bool,
     /// `None` if it does not answer, and no other replica shows where its head is.
     store_id: Option<u64>,
 }
@@ -80,8 +82,13 @@ pub fn assess_tolerance(
         let status = statuses.iter().find(|status| status.id.slot == slot)?;
         Some(compute_store_id(&status.head.0.as_ref()?.url))
     };
-    let create_replica =
-        |slot| Replica { slot, is_voting: is_voting(statuses, slot), store_id: find_store(slot) };
+    let full_copies = list_full_copies(statuses);
+    let create_replica = |slot| Replica {
+        slot,
+        is_voting: is_voting(statuses, slot),
+        is_full_copy: full_copies.as_ref().is_none_or(|slots| slots.contains(&slot)),
+        store_id: find_store(slot),
+    };
     let mut replicas = Vec::from_iter(slots.map(create_replica));
     // The stores without a known head hold the other heads, one each. Which one does not matter.
     let mut unused_ids = Vec::from_iter(stores.iter().map(|store| compute_store_id(&store.url)));
@@ -197,7 +204,7 @@ impl Layout {
         self.replicas.iter().all(|replica| self.can_sign(Some(replica.slot)))
     }
 
-    /// Returns whether the heads and the records have a quorum, after `restarted_slot` has returned.
+    /// Returns whether a full copy runs, and the heads and the records have a quorum, after `restarted_slot` has returned.
     fn can_sign(&self, restarted_slot: Option<Slot>) -> bool {
         let voters = self.replicas.iter().map(|replica| {
             let store_id = replica.store_id.filter(|id| self.usable_store_ids.contains(id));
@@ -208,7 +215,8 @@ impl Layout {
             });
             (replica.slot, confirmation)
         });
-        is_majority(self.usable_store_ids.len(), self.store_count)
+        self.replicas.iter().any(|replica| replica.is_voting && replica.is_full_copy)
+            && is_majority(self.usable_store_ids.len(), self.store_count)
             && is_confirmed_quorum(voters, &self.regions)
     }
 }
@@ -226,6 +234,7 @@ mod tests {
         let create_replica = |(slot, store): (u8, char)| Replica {
             slot: Slot(slot),
             is_voting: true,
+            is_full_copy: true,
             store_id: Some(store.into()),
         };
         let usable_store_ids = BTreeSet::from_iter(stores.chars().map(u64::from));
@@ -252,6 +261,16 @@ mod tests {
         for (stores, regions, expected) in cases {
             let tolerance = create_layout(stores, regions).assess_faults();
             assert_eq!(tolerance.not_survived, expected, "stores {stores} in regions {regions:?}");
+        }
+    }
+
+    #[test]
+    fn does_not_survive_the_loss_of_the_only_full_copy() {
+        for (full_count, expected) in [(1, false), (2, true)] {
+            let mut layout = create_layout("012", "abc");
+            layout.replicas.iter_mut().for_each(|it| it.is_full_copy = it.slot.0 < full_count);
+            let survived = layout.assess_faults().survived;
+            assert_eq!([ReplicaLoss, RegionLoss].map(|it| survived.contains(&it)), [expected; 2]);
         }
     }
 
