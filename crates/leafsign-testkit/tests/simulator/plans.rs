@@ -1,7 +1,7 @@
 //! Every step of a change of the layout is as safe as its ends (C4).
 
 use leafsign_ledger::layout_change::Planner;
-use leafsign_ledger::reservations::StoreLayout;
+use leafsign_ledger::reservations::{Content, ObjectName, StoreLayout};
 use leafsign_protocol::mutants::Mutant;
 use leafsign_protocol::operator::{MoveOptions, OperatorRequest};
 use leafsign_protocol::{Appended, ReplicaChange, Slot, SlotSet};
@@ -23,6 +23,12 @@ fn create_planner(world: &World, stores: &str, heads: &str) -> Planner {
         record_urls: stores.chars().map(format_url).collect(),
         head_urls: heads.chars().map(format_url).collect(),
     })
+}
+
+/// The slots take the stores in turn.
+fn create_move(store_indexes: [usize; 3]) -> OperatorRequest {
+    let urls = store_indexes.map(|index| format!("s3://store-{index}")).into();
+    OperatorRequest::MoveStores { urls, options: Appended(MoveOptions::default()) }
 }
 
 fn stop_replica(world: &mut World, slot: u8, duration_ms: u64) -> Outcome {
@@ -108,10 +114,7 @@ fn catches_a_shift_of_the_heads_in_one_move() {
 fn leader_refuses_the_unsafe_steps_of_an_earlier_command() {
     for first_version in [5, 6] {
         assert_passes(&Settings { first_version, ..create_member_settings() }, |world| {
-            let urls = Vec::from_iter((1..4).map(|index| format!("s3://store-{index}")));
-            let request =
-                OperatorRequest::MoveStores { urls, options: Appended(MoveOptions::default()) };
-            assert_refused(world.call_coordinator(request)?.1, "holds most heads");
+            assert_refused(world.call_coordinator(create_move([1, 2, 3]))?.1, "holds most heads");
             // Every replica must have applied a refusal before the next command.
             world.run_for(100)?;
             remove_replica(world, 2)?;
@@ -210,6 +213,23 @@ fn cancellation_ends_a_change_that_waits_for_the_records() {
         world.run_for(6000)?;
         world.wait_for_members(SlotSet::from_count(5))?;
         world.configure_members();
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a third move misses the head of a stopped replica")]
+fn known_issue_refuses_a_third_move_into_the_store_of_a_stopped_replica() {
+    assert_passes(&create_settings(), |world| {
+        world.call_coordinator(create_move([3, 1, 2]))?.1.expect("the move starts");
+        let has_moved = |world: &World| matches!(world.read_object(3, ObjectName::Head(0)), Content::Head(_));
+        assert!(world.run_until(3000, has_moved)?, "the head of ledger-0 did not move");
+        stop_replica(world, 0, 20_000)?;
+        world.call_coordinator(create_move([0, 1, 2]))?.1.expect("the move is given up");
+        world.run_for(2000)?;
+        assert!(has_moved(world), "the head of ledger-0 has left store 3");
+        let reply = world.call_coordinator(create_move([0, 3, 2]))?.1;
+        assert!(reply.is_err(), "known issue: a third move misses the head of a stopped replica");
         Ok(())
     });
 }
