@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use leafsign_formats::{PrivateKey, decode_public_key};
-use leafsign_lms::{HssPublicKey, HssSignature};
+use leafsign_lms::{Checkpoints, HssPublicKey, HssSignature, LmsSignature, Subtree, TreeSecret};
 use leafsign_protocol::key_import::ImportKeyBody;
 use zeroize::Zeroizing;
 
@@ -76,7 +76,7 @@ impl ImportArgs {
         };
         body.to_spec(&self.name)?;
         if let Some(path) = &self.last_signature {
-            let last_leaf = read_leaf_index(path, &public_key)?;
+            let last_leaf = read_leaf_index(path, &public_key, &top_secret)?;
             ensure!(
                 last_leaf < first_leaf,
                 "the private key file is out of date: it would start at leaf {first_leaf}, but {} has \
@@ -96,8 +96,9 @@ impl ImportArgs {
     }
 }
 
-/// Returns the leaf that the signature in `path` names. Without its message, only its certificate is verified.
-fn read_leaf_index(path: &Path, public_key: &[u8]) -> anyhow::Result<u64> {
+/// Returns the leaf that the signature in `path` names. Without its message, only its certificate and
+/// its path are checked.
+fn read_leaf_index(path: &Path, public_key: &[u8], top_secret: &TreeSecret) -> anyhow::Result<u64> {
     let public_key = HssPublicKey::parse(public_key)?;
     let bytes = convert_signature_to_hss(read_signature(path)?.hss_signature, None, &public_key)?;
     let signature = HssSignature::parse(&public_key, &bytes)
@@ -107,5 +108,20 @@ fn read_leaf_index(path: &Path, public_key: &[u8]) -> anyhow::Result<u64> {
         "signature {} is from another key, or damaged: --public-key has not certified its lower tree",
         path.display()
     );
+    ensure!(
+        has_sibling_hash(&signature.levels()[0].signature, top_secret),
+        "signature {} is from another key, or damaged: its path does not match the private key",
+        path.display()
+    );
     Ok(signature.compute_key_leaf_index().expect("two levels have at most 2^50 leaves"))
+}
+
+/// Returns whether the path of `signature` starts with the hash of its leaf's sibling in the tree of `secret`.
+fn has_sibling_hash(signature: &LmsSignature<'_>, secret: &TreeSecret) -> bool {
+    let (params, sibling_index) = (secret.params(), signature.leaf_index() ^ 1);
+    let subtree =
+        Subtree::compute(secret, sibling_index >> params.subtree_height(), Checkpoints::None);
+    let mut hashes = subtree.leaf_hashes().chunks(params.hash().output_len());
+    let hash = hashes.nth((sibling_index % params.subtree_leaf_count()) as usize);
+    hash.is_some_and(|hash| signature.path().starts_with(hash))
 }

@@ -28,6 +28,8 @@ pub enum Mutant {
     TrustsDecisions,
     /// D1: a leader answers for its own decisions before any peer has checked them.
     SkipsPeerCheck,
+    /// H13: a replica answers before a disk shows the commit.
+    RepliesBeforeCommitIsSaved,
     /// D4: a replica goes on although its state's digest differs from its peers'.
     IgnoresDigests,
     /// D4: a replica saves a checkpoint before a majority has its digest.
@@ -114,6 +116,8 @@ pub enum Mutant {
     RestoreChoosesSectorsAgain,
     /// G4: an import starts at the lower tree that has its first unused leaf.
     ImportsUsedLowerTree,
+    /// G4: the seed of a lost key is imported again, with other parameters.
+    ImportsLostSeed,
     /// G4: an imported key counts its sectors from the generation of the import.
     ImportsIntoFirstSector,
     /// A restore trusts records whose ceilings are below those in its data.

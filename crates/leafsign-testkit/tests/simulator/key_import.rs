@@ -6,7 +6,7 @@ use leafsign_lms::{TreeSecret, TreeSummary, encode_hss_public_key};
 use leafsign_protocol::ErrorCode;
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::key_import::KeyImport;
-use leafsign_protocol::mutants::Mutant;
+use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 use leafsign_testkit::simulator::{
     Answer, Fault, Property, Request, World, create_key_request, run_scenario,
 };
@@ -19,7 +19,11 @@ const KEY_NAME: &str = "imported";
 
 /// Returns the import of a key with 1,024 leaves, of which the former signer has used 40.
 fn create_import_request() -> Request {
-    let AdminRequest::CreateKey(mut spec) = create_key_request(KEY_NAME, "h5w2/h5w2", 400) else {
+    create_import_with_params("h5w2/h5w2")
+}
+
+fn create_import_with_params(params: &str) -> Request {
+    let AdminRequest::CreateKey(mut spec) = create_key_request(KEY_NAME, params, 400) else {
         panic!("the request creates a key");
     };
     let secret = TreeSecret::new(spec.params.top(), [1; 16], &[2; 32]);
@@ -59,6 +63,43 @@ fn catches_a_second_import_after_a_restore() {
         restore_backup(world, 0)?;
         import_key(world)?;
         assert!(!try_sign(world, 0, KEY_NAME, 3000)?, "the lost key signs");
+        Ok(())
+    });
+}
+
+/// Imports the seed with a higher top tree, which has the same one-time keys.
+fn import_higher_tree(world: &mut World) -> Outcome<Option<ErrorCode>> {
+    Ok(match world.call_signer(0, create_import_with_params("h10w2/h5w2"), 10_000)? {
+        Some(Answer::Refusal(problem)) => Some(problem.code),
+        answer => answer.map(|_| None).expect("the import is answered"),
+    })
+}
+
+#[test]
+fn refuses_the_seed_of_a_lost_key_with_other_parameters() {
+    assert_passes(&create_settings(), |world| {
+        assert!(import_key(world)?);
+        sign(world, KEY_NAME)?;
+        restore_backup(world, 0)?;
+        assert_eq!(import_higher_tree(world)?, Some(ErrorCode::AlreadyExists));
+        Ok(())
+    });
+}
+
+/// Release 0.5.0 admitted the second import.
+#[test]
+fn restore_freezes_a_key_whose_seed_a_lost_key_has() {
+    assert_passes(&create_settings(), |world| {
+        assert!(import_key(world)?);
+        take_backup(world)?;
+        restore_backup(world, 0)?;
+        ACTIVE_MUTANT.set(Some(Mutant::ImportsLostSeed));
+        assert_eq!(import_higher_tree(world)?, None);
+        ACTIVE_MUTANT.set(None);
+        world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 1 });
+        wait_for_seal(world)?;
+        assert_eq!(recover_restored(world)?.frozen_keys.0, [KEY_NAME]);
+        assert!(!try_sign(world, 0, KEY_NAME, 3000)?, "the kept key signs");
         Ok(())
     });
 }

@@ -336,6 +336,7 @@ fn refuses_an_unsupported_key_with_its_cause_and_changes_nothing() {
         {{ printf '\\0\\0\\0\\1'; tail -c +5 old.pub; }} > one-of-two.pub
         cp {HASH_SIGS:?}/*.sig .; {{ printf '\\0\\0\\0\\0\\0\\0\\0\\4'; tail -c +9 one-level.prv; }} > outdated.prv
         tail -c +5 one-level.sig > bare.sig; hsslms genkey other -l 2 -s 5 -w 1; echo a > other; hsslms sign other other
+        for name in first second; do hsslms genkey $name -l 1 -s 5 -w 1; echo a > $name; hsslms sign $name $name; done
         leafsign team create boot; leafsign token create boot > token"
     ));
     let audit_head = fixture.run_json("audit head");
@@ -364,6 +365,7 @@ fn refuses_an_unsupported_key_with_its_cause_and_changes_nothing() {
         ("hash-sigs outdated.prv one-level.pub --last-signature one-level.sig", "has used leaf 4"),
         ("hash-sigs outdated.prv one-level.pub --last-signature bare.sig", "has used leaf 4"),
         ("pyhsslms old.prv old.pub --last-signature other.sig", "is from another key"),
+        ("pyhsslms first.prv first.pub --last-signature second.sig", "its path does not match"),
         ("hash-sigs one-level.prv one-level.pub --last-signature two-levels.sig", "has 2 levels"),
         ("pyhsslms old.prv old.pub --first-leaf 31", "first unused leaf is 32"),
         ("pyhsslms old.prv old.pub --first-leaf 865", "from 896 on are set aside"),

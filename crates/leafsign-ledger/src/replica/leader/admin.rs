@@ -14,9 +14,10 @@ use super::logins::{Logins, create_login_rule, decide_login, delete_login_rule};
 use super::operations::{find_outcome, record_outcome};
 use super::prebuilding::check_prebuilt_leaves;
 use super::refusals::RecentRefusals;
-use super::repeated_seeds::KeyIdentifiers;
+use super::repeated_seeds::{KeyIdentifiers, check_seed_is_not_lost};
 use super::tokens::{TokenRequest, create_token, revoke_team_token, rotate_token};
 use crate::replica::messages::KeyCreation;
+use crate::replica::stores::Stores;
 use crate::state::limits::{MAX_DESCRIPTION_BYTES, MAX_KEY_COUNT};
 use crate::state::{
     ADMIN_TEAM_ID, AdminEvent, Answer, Decision, KeyIndex, KeyPolicy, LedgerState, NewKey,
@@ -178,6 +179,7 @@ pub(super) fn decide_key_creation(
     entry: &mut EntryBuilder,
     refusals: &mut RecentRefusals,
     identifiers: &mut KeyIdentifiers,
+    stores: &Stores,
     creation: &KeyCreation,
 ) -> Answer {
     let KeyCreation { operation_id, token_hash, spec, key } = creation;
@@ -185,7 +187,9 @@ pub(super) fn decide_key_creation(
     if result == Ok(true) {
         result = match &spec.import {
             None => identifiers.check_key_is_new(entry.get_state(), key).map(|()| true),
-            Some(import) if import.public_key == key.public_key => Ok(true),
+            Some(import) if import.public_key == key.public_key => {
+                check_seed_is_not_lost(entry.get_state(), stores, &key.public_key).map(|()| true)
+            }
             Some(_) => Err(Refusal::InvalidRequest(
                 "the public key does not match the private key: the seed yields another root"
                     .into(),

@@ -380,7 +380,7 @@ impl Leader {
     }
 
     fn finish_round(&mut self, context: &mut Context<'_>, request_bytes: usize) {
-        self.send_uploads(context.summary, request_bytes);
+        self.send_uploads(context, request_bytes);
         let is_idle_entry_due =
             self.entry.get_now().monotonic >= self.idle_since + IDLE_ENTRY_INTERVAL;
         if !is_idle_entry_due && self.entry.discard_empty_batch() {

@@ -1,10 +1,13 @@
 //! Keys that share a master seed, and so their leaves. A machine that repeats its random bytes could
-//! generate them. Such keys share the top tree's identifier too.
+//! generate them, and an operator could import one seed with two parameter sets.
+//! Such keys share the top tree's identifier too.
 
 use std::collections::BTreeSet;
 
-use leafsign_protocol::Refusal;
+use leafsign_protocol::{Refusal, is_mutant};
 
+use crate::replica::stores::Stores;
+use crate::reservations::SeedId;
 use crate::state::LedgerState;
 use crate::vault::GeneratedKey;
 
@@ -38,6 +41,36 @@ impl KeyIdentifiers {
             false => Ok(()),
         }
     }
+}
+
+/// Refuses to import the seed of a key that a restore has lost, whatever its parameters (G4).
+///
+/// Only the records have the seeds of such keys, so only the leader can check that.
+pub(super) fn check_seed_is_not_lost(
+    state: &LedgerState,
+    stores: &Stores,
+    public_key: &[u8],
+) -> Result<(), Refusal> {
+    if state.absent_ceilings.is_empty()
+        || is_mutant!(ImportsLostSeed)
+        || is_mutant!(RecreatesLostKey)
+    {
+        return Ok(());
+    }
+    // The latest restore has written every lost key to a quorum of the records.
+    let records = stores.list_valid_records().map(|(_, record)| record);
+    let records = Vec::from_iter(records.filter(|it| Some(it.owner) >= state.header.last_restore));
+    let mut lost_keys = (records.iter())
+        .flat_map(|record| state.absent_ceilings.keys().filter_map(|id| record.find_key(*id)));
+    let seed_id = SeedId::from_public_key(public_key);
+    if let Some(key) = lost_keys.find(|key| key.seed_id == seed_id) {
+        return Err(Refusal::AlreadyExists(format!(
+            "a key can be imported only once; a restore has lost key {:?}, but a record of its identifier",
+            key.format_name()
+        )));
+    }
+    let is_read = |store_id| records.iter().any(|record| record.store_id == store_id);
+    stores.get_records().has_quorum(is_read).then_some(()).ok_or(Refusal::TreeNotReady)
 }
 
 /// Returns `I` of an HSS public key, which follows the level count and two types (RFC 8554, 5.3).

@@ -293,7 +293,7 @@ impl Leader {
         }
     }
 
-    pub(super) fn send_uploads(&mut self, summary: &AppliedSummary, request_bytes: usize) {
+    pub(super) fn send_uploads(&mut self, context: &Context<'_>, request_bytes: usize) {
         self.uploads.send_fragments(
             &mut self.entry,
             request_bytes,
@@ -309,6 +309,7 @@ impl Leader {
                         entry,
                         &mut self.refusals,
                         &mut self.key_identifiers,
+                        context.stores,
                         &creation,
                     );
                     self.ceilings.answer_after_record_write(origin, answer);
@@ -321,7 +322,7 @@ impl Leader {
                 Subject::Slice { key_index, tree_index, slice_index } => {
                     entry.decide(Decision::StoreSlice { key_index, tree_index, slice_index });
                     self.certification.add_key(key_index);
-                    self.ceilings.check_reserve(entry.get_state(), summary, key_index);
+                    self.ceilings.check_reserve(entry.get_state(), context.summary, key_index);
                 }
             },
         );

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::reservations::RecordedKey;
+use crate::reservations::{RecordedKey, SeedId};
 use crate::state::{AdminEvent, Change, KeyIndex, LedgerState};
 
 /// Returns the sorted names that `--accept-key-loss` takes.
@@ -19,18 +19,17 @@ pub fn format_missing_keys(state: &LedgerState, missing_keys: &[RecordedKey]) ->
 
 /// Returns the unfrozen keys that may have the master seed of another key, missing or kept (I10).
 ///
-/// From cluster version 4 on, the ledger has frozen such keys and admits no more. Before it, a missing
-/// key without a `seed_id` can share its seed with any key.
+/// From cluster version 4 on, no history has two such keys unless it has frozen them, but two histories
+/// can each import one. Before it, a missing key without a `seed_id` can share its seed with any key.
 pub fn list_seed_sharing_keys(state: &LedgerState, missing_keys: &[RecordedKey]) -> Vec<KeyIndex> {
-    if state.header.has_version_4() {
-        return Vec::new();
-    }
-    let has_unknown_seed = missing_keys.iter().any(|key| key.seed_id.is_none());
-    let mut shared_ids = BTreeSet::from_iter(missing_keys.iter().map(|key| key.seed_id));
+    let is_old = !state.header.has_version_4();
+    let has_unknown_seed = is_old && missing_keys.iter().any(|key| key.seed_id.is_none());
+    let known_ids = missing_keys.iter().map(|key| key.seed_id).filter(Option::is_some);
+    let mut shared_ids = BTreeSet::from_iter(known_ids);
     let mut kept_ids = BTreeSet::new();
-    let seed_ids =
-        Vec::from_iter(state.keys.iter().map(|key| key.identity.to_recorded_key(0).seed_id));
-    shared_ids.extend(seed_ids.iter().filter(|seed_id| !kept_ids.insert(**seed_id)));
+    let public_keys = state.keys.iter().map(|key| &key.identity.public_key);
+    let seed_ids = Vec::from_iter(public_keys.map(|it| SeedId::from_public_key(it)));
+    shared_ids.extend(seed_ids.iter().filter(|seed_id| is_old && !kept_ids.insert(**seed_id)));
     let keys = state.list_keys().zip(seed_ids).filter(|((_, key), seed_id)| {
         !key.is_frozen && (has_unknown_seed || shared_ids.contains(seed_id))
     });
