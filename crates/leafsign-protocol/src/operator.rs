@@ -308,14 +308,32 @@ pub struct RecoveryPlan {
     pub held_keys: Appended<Vec<String>>,
     /// The epoch of the bootstrap, which identifies the cluster. Only a restore has it.
     pub origin: Appended<Option<Epoch>>,
+    pub dropped: Appended<DroppedEntries>,
+}
+
+/// The last entries of a log, which a restore drops because nothing shows their commit.
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+pub struct DroppedEntries {
+    pub entry_count: u64,
+    pub binding_count: u64,
+    /// The keys that they create or import, except those that the stores know.
+    pub key_names: Vec<String>,
+    /// Their changes and commands, except logins.
+    pub changes: Vec<String>,
+    /// The restore's own changes, which take away the rights that `changes` remove.
+    pub restrictions: Vec<String>,
 }
 
 impl RecoveryPlan {
-    /// Returns the keys that can never sign again afterwards: missing ones, and exhausted ones.
+    /// Returns the keys that can never sign again afterwards: missing, dropped and exhausted ones.
     pub fn list_key_losses(&self) -> impl Iterator<Item = &String> {
         let exhausted =
             self.losses.iter().filter(|loss| loss.skipped > 0 && loss.remaining_after == 0);
-        self.missing_keys.0.iter().chain(exhausted.map(|loss| &loss.name))
+        self.missing_keys
+            .0
+            .iter()
+            .chain(&self.dropped.0.key_names)
+            .chain(exhausted.map(|loss| &loss.name))
     }
 }
 

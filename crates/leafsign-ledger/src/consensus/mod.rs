@@ -592,7 +592,7 @@ impl Raft {
     }
 
     /// Records that at least the first `count` entries are committed.
-    fn raise_commit_count(&mut self, count: u64) {
+    pub fn raise_commit_count(&mut self, count: u64) {
         let next_index = self.log.get_next_index();
         assert!(count <= next_index, "commit count {count} exceeds the log's {next_index} entries");
         self.commit_count = self.commit_count.max(count);

@@ -81,6 +81,7 @@ impl Driver {
             Applier::new(&config, file_system.clone(), (state, archive, 0), move |output| {
                 random_source.fill_random(output)
             })?;
+        let log = (log, log_files.get_commit_count());
         let replica = Replica::new(config, read_now(&*host), metadata, applier.get_summary(), log);
         let workers =
             Workers::start(LogWriter::new(file_system.clone(), log_files), applier, &sender);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Select, Sender, bounded, unbounded};
 use parking_lot::Mutex;
@@ -109,11 +110,20 @@ fn write_log(
     job_senders: &JobSenders,
     inputs: &InputSender,
 ) -> Result<(), crate::ReplicaError> {
-    let mut jobs = Vec::new();
+    let (mut tasks, mut jobs, mut commit_deadline) = (Vec::new(), Vec::new(), Instant::now());
     for first in queue {
-        let tasks = std::iter::once(first).chain(queue.try_iter().take(queue.len()));
-        writer
-            .run_tasks(tasks, &mut jobs)?
+        tasks.push(first);
+        while Instant::now() < commit_deadline
+            && writer.awaits_commit(&tasks)
+            && let Ok(task) = queue.recv_deadline(commit_deadline)
+        {
+            tasks.push(task);
+        }
+        let started_at = Instant::now();
+        let tasks = tasks.drain(..).chain(queue.try_iter().take(queue.len()));
+        let completions = writer.run_tasks(tasks, &mut jobs)?;
+        commit_deadline = Instant::now() + writer.record_duration(started_at.elapsed());
+        completions
             .into_iter()
             .for_each(|completion| inputs.send_completion(completion.into(), !queue.is_empty()));
         jobs.drain(..).for_each(|job| job_senders.run_job(job));

@@ -7,6 +7,7 @@ use leafsign_protocol::Priority;
 use super::leader::Leader;
 use super::maintenance::Checkpoints;
 use super::messages::PeerMessage;
+use super::requests::SavedCommit;
 use super::{Action, Phase, Replica};
 use crate::state::{Effects, Lookup};
 use crate::work::{AppliedSummary, ApplyTask, Completion, Read, Snapshot, Task};
@@ -18,8 +19,13 @@ impl Replica {
     pub(super) fn handle_completion(&mut self, completion: Completion, actions: &mut Vec<Action>) {
         self.record_finished_task(&completion);
         match completion {
-            Completion::Synced { truncation_count, mark } => {
-                self.raft.handle_sync(truncation_count, mark)
+            Completion::Synced { last_entry, commit } => {
+                if let Some((truncation_count, mark)) = last_entry {
+                    self.raft.handle_sync(truncation_count, mark);
+                }
+                if let Some(commit) = commit {
+                    self.saved_commit.record_save(self.raft.get_log(), commit);
+                }
             }
             Completion::QuorumEligible => self.eligibility.finish_write(),
             Completion::LogDiscarded => actions.push(Action::Run(Task::Apply(ApplyTask::Discard))),
@@ -173,6 +179,7 @@ impl Replica {
             );
             self.dispatcher.restart_at(summary.get_applied_count());
             (self.marks, self.replies) = Default::default();
+            self.saved_commit = SavedCommit::new(summary.mark);
             self.checkpoints = Checkpoints::new(
                 self.config.slot,
                 summary.get_applied_count(),

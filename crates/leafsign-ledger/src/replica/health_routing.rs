@@ -41,7 +41,9 @@ impl Replica {
     pub(super) fn measure_stalls(&mut self) {
         let next_index = self.raft.get_log().get_next_index();
         self.stalls.record_sample(self.now.monotonic, |stage| match stage {
-            StalledStage::Log => self.raft.get_durable_count() < next_index,
+            StalledStage::Log => {
+                self.raft.get_durable_count() < next_index || self.saved_commit.is_saving()
+            }
             StalledStage::Applier => self.dispatcher.is_busy(),
             StalledStage::Commit => {
                 self.raft.is_leader() && self.raft.get_commit_count() < next_index

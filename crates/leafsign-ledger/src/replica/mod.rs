@@ -107,7 +107,7 @@ use self::phase::Phase;
 use self::placement::LeaderPlacement;
 use self::proposal_queue::ProposalQueue;
 use self::recovery::{CampaignGate, ClockGap, OutageMonitor};
-use self::requests::{ProposalTracker, ReplyQueue};
+use self::requests::{ProposalTracker, ReplyQueue, SavedCommit};
 use self::signers::Signers;
 use self::stalls::StallMonitor;
 use self::stores::Stores;
@@ -152,6 +152,7 @@ pub struct Replica {
     proposal_queue: ProposalQueue,
     backlog: Backlog,
     replies: ReplyQueue,
+    saved_commit: SavedCommit,
     checkpoints: Checkpoints,
     log_erasure: LogErasure,
     exports: Exports,
@@ -170,14 +171,14 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// `log` holds the entries after `summary`. The replica neither votes nor answers until it has
-    /// read its head (I8).
+    /// `log` holds the entries after `summary`, and its files have saved `commit_count`. The replica
+    /// neither votes nor answers until it has read its head (I8).
     pub fn new(
         config: ReplicaConfig,
         now: Now,
         metadata: Metadata,
         summary: AppliedSummary,
-        log: Log,
+        (log, commit_count): (Log, u64),
     ) -> Self {
         assert_eq!(
             log.get_first_index(),
@@ -185,7 +186,9 @@ impl Replica {
             "the log does not follow the state"
         );
         let id = create_id(config.slot, now.entropy);
+        let saved_commit = log.get_mark_before(commit_count.max(log.get_first_index()));
         let mut raft = Raft::new(config.get_consensus_config(), id, log, now.monotonic);
+        raft.raise_commit_count(commit_count);
         raft.add_regions(&Regions::from_names(&config.regions));
         let mut replica = Self {
             now,
@@ -193,6 +196,7 @@ impl Replica {
             draw_count: 0,
             phase: Phase::Following,
             timers: Timers::default(),
+            saved_commit: SavedCommit::new(saved_commit),
             raft,
             dispatcher: ApplyDispatcher::new(summary.get_applied_count()),
             next_entry_drop_at: now.monotonic,
@@ -365,6 +369,7 @@ impl Replica {
         self.proposal_queue.remove_expired(now);
         self.signers.remove_timed_out(now);
         self.measure_stalls();
+        self.save_commit(actions);
         self.raft.set_vote_latency(self.estimate_vote_latency());
         self.raft.set_candidate_silent(!self.is_reporting(self.raft.get_vote().leader.slot));
         self.raft.set_jitter(now, self.peers.get_jitter(now, self.raft.get_vote().leader.slot));
@@ -431,10 +436,11 @@ impl Replica {
 
     /// Carries out Raft's outputs, and makes the phase follow its role.
     fn process_consensus(&mut self, actions: &mut Vec<Action>) {
+        let mut last_task_index = None;
         for output in self.raft.take_outputs() {
             let task = match output {
                 Output::Append { entry, truncation_count } => {
-                    LogTask::Append { entry, truncation_count }
+                    LogTask::Append { entry, truncation_count, commit: None }
                 }
                 Output::Replace { next_index, entries, truncation_count } => {
                     LogTask::Replace { next_index, entries, truncation_count }
@@ -455,7 +461,14 @@ impl Replica {
                     continue;
                 }
             };
+            last_task_index = Some(actions.len());
             actions.push(Action::Run(Task::Log(task)));
+        }
+        // The commit can be that of the last entry, so no earlier task carries it.
+        if let Some(Action::Run(Task::Log(LogTask::Append { commit, .. }))) =
+            last_task_index.map(|index| &mut actions[index])
+        {
+            *commit = self.take_unsaved_commit();
         }
         let ballot =
             (self.raft.is_leader() && self.get_seal().is_none()).then(|| self.raft.get_vote());

@@ -246,7 +246,8 @@ impl Replica {
         else {
             return;
         };
-        let (now, applied_epoch) = (self.now.monotonic, self.summary.header.epoch);
+        let saved_epoch = self.get_saved_commit().map(|mark| mark.epoch()).unwrap_or_default();
+        let (now, applied_epoch) = (self.now.monotonic, self.summary.header.epoch.min(saved_epoch));
         let is_served_by_peers = self.is_committing()
             && self
                 .peers

@@ -103,6 +103,7 @@ impl Replica {
         {
             report.incarnation.0 = Some(self.create_incarnation_report(slot));
             report.health.0 = Some(health);
+            report.saved_commit.0 = self.saved_commit.get_own_mark();
             report.regions.0 = Regions::from_names(&self.config.regions);
             report.replicas.0.clone_from(&replicas);
             report.details.0.last_mark = self.find_last_viable_entry();
@@ -150,6 +151,14 @@ impl Replica {
         }
         if let Some(own) = report.incarnation.0 {
             self.raft.record_peer_incarnation(slot, own.incarnation.nonce);
+        }
+        if let Some(mark) = report.saved_commit.0.filter(|_| self.get_voter_slots().contains(slot))
+        {
+            self.saved_commit.record_peer_save(
+                self.raft.get_log(),
+                self.raft.get_commit_count(),
+                mark,
+            );
         }
         self.raft.add_regions(&report.regions.0);
         self.raft.record_peer_entry(report.status.find_head().and_then(|head| head.mark));

@@ -239,6 +239,7 @@ impl Peers {
                     revocations,
                     details: Appended(details),
                     regions: Appended::default(),
+                    saved_commit: Appended::default(),
                     replicas: Appended::default(),
                 },
             )

@@ -13,7 +13,7 @@ use super::requests::{
 };
 use super::{Action, Replica};
 use crate::state::{Answer, Origin, Reply};
-use crate::work::{Snapshot, Waiter, convert_to_wire_version_5};
+use crate::work::{LogTask, Snapshot, Task, Waiter, convert_to_wire_version_5};
 
 impl Replica {
     /// `mark` is the entry that the request relies on, if that may be later than the applied one.
@@ -64,10 +64,11 @@ impl Replica {
         let operation_id = request.get_operator_operation_id();
         // It shares the command, which `match_reply` would otherwise copy.
         drop(request);
+        let unchecked_index =
+            unchecked_index.filter(|_| !matches!(reply, Reply::Answer(Answer::Operator(_))));
         let recipient = match (proposer, reply) {
             (Proposer::Operator(caller), Reply::Answer(Answer::Operator(result))) => {
-                let result = result.map(|()| OperatorReply::Done).map_err(OperatorError::Refused);
-                return self.answer_caller(caller, result, actions);
+                Recipient::Operator(caller, result)
             }
             (
                 Proposer::Operator(caller),
@@ -152,6 +153,10 @@ impl Replica {
         if self.replies.is_empty() || self.checkpoints.is_diverged() || self.get_seal().is_some() {
             return;
         }
+        if self.replies.find_last_mark().is_some_and(|mark| !self.saved_commit.is_requested(mark)) {
+            self.save_commit(actions);
+        }
+        let saved_index = self.get_saved_commit().map(|mark| mark.position.index);
         let refusal_hash = self.summary.header.refusal_hash;
         // The only voter has no peer that must answer.
         let checked_index = match self.get_voter_slots().len() {
@@ -159,7 +164,7 @@ impl Replica {
             _ => self.replies.find_checked_index(self.raft.get_log(), refusal_hash),
         };
         while let Some(WaitingReply { recipient, mark, deadline, .. }) =
-            self.replies.pop_reply(checked_index)
+            self.replies.pop_reply(checked_index, saved_index)
         {
             match recipient {
                 Recipient::Signer(waiter, content) => {
@@ -171,6 +176,26 @@ impl Replica {
                     self.answer_caller(caller, result, actions)
                 }
             }
+        }
+    }
+
+    /// Syncs the log for the latest commit, unless an append already carries that to the log writer.
+    pub(super) fn save_commit(&mut self, actions: &mut Vec<Action>) {
+        let task = self.take_unsaved_commit().map(LogTask::SaveCommit);
+        actions.extend(task.map(|task| Action::Run(Task::Log(task))));
+    }
+
+    /// Before cluster version 6 the log must stay readable for release 0.5.0, and so saves no commit.
+    pub(super) fn take_unsaved_commit(&mut self) -> Option<Mark> {
+        let is_allowed = self.summary.header.has_version_6() && self.is_replicating();
+        self.saved_commit.request_save(self.raft.get_commit_mark().filter(|_| is_allowed))
+    }
+
+    /// Returns the last entry that a reply may confirm.
+    pub(super) fn get_saved_commit(&self) -> Option<Mark> {
+        match self.summary.header.has_version_6() {
+            true => self.saved_commit.get_mark(),
+            false => self.summary.mark,
         }
     }
 

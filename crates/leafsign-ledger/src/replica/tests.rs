@@ -21,7 +21,7 @@ fn create_replica() -> Replica {
     let Disk { metadata, state, archive, log, .. } =
         Disk::open(&file_system, &config.storage, config.max_cluster_version).unwrap();
     let applier = Applier::new(&config, file_system, (state, archive, 0), |_| {}).unwrap();
-    Replica::new(config, Now::default(), metadata, applier.get_summary(), log)
+    Replica::new(config, Now::default(), metadata, applier.get_summary(), (log, 0))
 }
 
 #[test]

@@ -19,7 +19,7 @@ pub struct LoginResult {
 }
 
 impl AdminEvent {
-    pub(super) fn find_created_token(&self) -> Option<TokenHash> {
+    pub fn find_created_token(&self) -> Option<TokenHash> {
         match self {
             Self::CreateToken { token_hash, .. } => Some(*token_hash),
             Self::CreateProfiledToken(creation) => Some(creation.token_hash),

@@ -1,6 +1,10 @@
-//! Writes the log with group commit: one fsync covers every append that came before it.
+//! Writes the log with group commit: one fsync covers every append that came before it, and the
+//! latest commit.
 
 use std::sync::Arc;
+use std::time::Duration;
+
+use leafsign_protocol::Mark;
 
 use super::Completion;
 use super::jobs::{Job, JobOutput, JobQueueKind};
@@ -10,13 +14,20 @@ use crate::disk::{self, Damage, HistoryEpochs, Metadata};
 use crate::storage::{FileSystem, RaftLog};
 
 const ELIGIBLE_METADATA: Metadata = Metadata { is_quorum_eligible: true, damage: Damage::None };
+/// After a shorter fsync, the heads' writes outlast any wait that would pay off.
+const MIN_SLOW_SYNC_DURATION: Duration = Duration::from_millis(8);
+const MAX_COMMIT_WAIT: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug)]
 pub enum LogTask {
     Append {
         entry: Entry,
         truncation_count: u64,
+        /// Like a following [`Self::SaveCommit`], which could miss this entry's fsync.
+        commit: Option<Mark>,
     },
+    /// Saves that this entry of the log is committed.
+    SaveCommit(Mark),
     /// Atomically replaces the entries from `next_index` on.
     Replace {
         next_index: u64,
@@ -47,11 +58,40 @@ pub enum LogTask {
 pub struct LogWriter {
     file_system: Arc<dyn FileSystem>,
     files: RaftLog,
+    /// Of the last two fsyncs.
+    sync_durations: [Duration; 2],
+    /// The index of the last entry of the latest fsync, if that had one.
+    synced_index: Option<u64>,
 }
 
 impl LogWriter {
     pub fn new(file_system: Arc<dyn FileSystem>, files: RaftLog) -> Self {
-        Self { file_system, files }
+        Self { file_system, files, sync_durations: Default::default(), synced_index: None }
+    }
+
+    /// Records that [`Self::run_tasks`] took `duration`. Returns for how long the next call may wait while
+    /// [`Self::awaits_commit`] holds.
+    ///
+    /// On a slow disk under load, an entry commits just after the next fsync has begun. Its reply would then
+    /// wait for two more fsyncs instead of one.
+    pub fn record_duration(&mut self, duration: Duration) -> Duration {
+        self.sync_durations = [self.sync_durations[1], duration];
+        match self.sync_durations[0].min(duration) {
+            duration if duration < MIN_SLOW_SYNC_DURATION => Duration::ZERO,
+            duration => (duration / 4).min(MAX_COMMIT_WAIT),
+        }
+    }
+
+    /// Returns whether the log saves commits, and neither it nor `tasks` has that of the latest fsync's entries.
+    pub fn awaits_commit(&self, tasks: &[LogTask]) -> bool {
+        let commits = tasks.iter().filter_map(|task| match task {
+            LogTask::Append { commit, .. } => *commit,
+            LogTask::SaveCommit(commit) => Some(*commit),
+            _ => None,
+        });
+        let saved_count = self.files.get_commit_count();
+        let commit_count = commits.map(|mark| mark.position.index + 1).fold(saved_count, u64::max);
+        saved_count > 0 && self.synced_index >= Some(commit_count)
     }
 
     /// Runs `tasks` in order. After an error the writer must not be used again, because a second
@@ -61,13 +101,15 @@ impl LogWriter {
         tasks: impl IntoIterator<Item = LogTask>,
         jobs: &mut Vec<Job>,
     ) -> Result<Vec<Completion>, ReplicaError> {
-        let (mut completions, mut synced) = (Vec::new(), None);
+        let (mut completions, mut last_entry, mut commit) = (Vec::new(), None, None);
         for task in tasks {
             match task {
-                LogTask::Append { entry, truncation_count } => {
+                LogTask::Append { entry, truncation_count, commit: later_commit } => {
                     self.files.append(entry.mark.position.index, &entry.bytes)?;
-                    synced = Some(Completion::Synced { truncation_count, mark: entry.mark });
+                    last_entry = Some((truncation_count, entry.mark));
+                    commit = later_commit.or(commit);
                 }
+                LogTask::SaveCommit(mark) => commit = Some(mark),
                 LogTask::Replace { next_index, entries, truncation_count } => {
                     disk::replace_entries(
                         &*self.file_system,
@@ -75,10 +117,12 @@ impl LogWriter {
                         next_index,
                         &entries,
                     )?;
-                    let mark = entries.last().map(|entry| entry.mark);
-                    synced = mark.map(|mark| Completion::Synced { truncation_count, mark });
+                    last_entry = entries.last().map(|entry| (truncation_count, entry.mark));
                 }
-                LogTask::Reset { next_index } => self.files.reset(next_index)?,
+                LogTask::Reset { next_index } => {
+                    self.files.reset(next_index)?;
+                    commit = None;
+                }
                 LogTask::Purge { next_index } => {
                     let deletion = self.files.purge_before(next_index);
                     jobs.push(Job::new(JobQueueKind::Checkpoint, |_| {
@@ -103,13 +147,16 @@ impl LogWriter {
                 LogTask::Discard => {
                     disk::write_metadata(&*self.file_system, &Metadata::default())?;
                     self.files.reset(0)?;
+                    commit = None;
                     completions.push(Completion::LogDiscarded);
                 }
             }
         }
-        if synced.is_some() {
-            self.files.create_sync_job().run()?;
+        self.synced_index = last_entry.map(|(_, mark)| mark.position.index);
+        if last_entry.is_some() || commit.is_some() {
+            self.files.sync_with_commit_count(commit.map_or(0, |mark| mark.position.index + 1))?;
+            completions.insert(0, Completion::Synced { last_entry, commit });
         }
-        Ok(synced.into_iter().chain(completions).collect())
+        Ok(completions)
     }
 }

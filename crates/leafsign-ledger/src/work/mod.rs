@@ -72,10 +72,11 @@ pub enum Task {
 /// The result of a task. Each worker's completions must reach the replica in their order.
 #[derive(Clone, Debug)]
 pub enum Completion {
-    /// The log is durable up to `mark`.
     Synced {
-        truncation_count: u64,
-        mark: Mark,
+        /// The log is durable up to this mark, which was appended at this truncation count.
+        last_entry: Option<(u64, Mark)>,
+        /// The log's files show that this entry is committed.
+        commit: Option<Mark>,
     },
     QuorumEligible,
     LogDiscarded,

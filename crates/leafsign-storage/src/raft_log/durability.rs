@@ -18,6 +18,9 @@ pub const MANIFEST_NAME: &str = "log-manifest";
 pub const WATERMARK_NAME: &str = "log-watermark";
 /// Covers the manifest, the watermark and the segments.
 const FORMAT_VERSION: u32 = 1;
+/// The manifest's version while the segments can have commit records. Release 0.5.0 refuses it, and
+/// so never takes such a record for damage.
+const COMMIT_FORMAT_VERSION: u32 = 2;
 const DESCRIPTION: &str = "the Raft log";
 
 /// Selects the segments that belong to the log.
@@ -26,21 +29,47 @@ pub struct Manifest {
     /// Random at creation, and incremented by each reset.
     pub salt: u64,
     pub first_index: u64,
+    /// The records before it are synced and committed. While it is 0, no segment has a commit record.
+    pub commit_count: u64,
 }
 
 impl Manifest {
     pub fn read(file_system: &dyn FileSystem) -> Result<Option<Self>> {
-        let Some(payload) = read_document(file_system, MANIFEST_NAME, FORMAT_VERSION)? else {
-            return Ok(None);
-        };
-        let (salt, first_index) = decode_pair(&payload)
-            .ok_or_else(|| StorageError::from_corruption(MANIFEST_NAME, "the length is wrong"))?;
-        Ok(Some(Self { salt, first_index }))
+        let (document, expected_len) =
+            match read_document(file_system, MANIFEST_NAME, FORMAT_VERSION) {
+                Err(StorageError::UnsupportedVersion { found: COMMIT_FORMAT_VERSION, .. }) => {
+                    (read_document(file_system, MANIFEST_NAME, COMMIT_FORMAT_VERSION), 24)
+                }
+                document => (document, 16),
+            };
+        let Some(payload) = document? else { return Ok(None) };
+        if payload.len() != expected_len {
+            return Err(StorageError::from_corruption(MANIFEST_NAME, "the length is wrong"));
+        }
+        let mut fields = &payload[..];
+        let (salt, first_index) = (fields.get_u64_le(), fields.get_u64_le());
+        Ok(Some(Self { salt, first_index, commit_count: fields.try_get_u64_le().unwrap_or(0) }))
     }
 
     pub fn write(self, file_system: &dyn FileSystem) -> Result<()> {
-        let payload = encode_pair(self.salt, self.first_index);
-        write_document(file_system, MANIFEST_NAME, FORMAT_VERSION, &payload)
+        let mut payload = encode_pair(self.salt, self.first_index);
+        if self.has_commit_records() {
+            payload.extend(self.commit_count.to_le_bytes());
+        }
+        write_document(file_system, MANIFEST_NAME, self.get_version(), &payload)
+    }
+
+    /// Returns a manifest with the next salt, which excludes all present segments.
+    pub fn create_successor(self, first_index: u64, commit_count: u64) -> Self {
+        Self { salt: self.salt.wrapping_add(1), first_index, commit_count }
+    }
+
+    pub fn has_commit_records(self) -> bool {
+        self.commit_count > 0
+    }
+
+    fn get_version(self) -> u32 {
+        if self.has_commit_records() { COMMIT_FORMAT_VERSION } else { FORMAT_VERSION }
     }
 }
 
@@ -96,10 +125,16 @@ impl Durability {
         self.synced_index.load(Ordering::SeqCst)
     }
 
-    pub fn create_sync_job(self: &Arc<Self>, segments: &[Segment]) -> SyncJob {
+    /// `has_commit_record` says that the last segment ends with an unsynced commit record.
+    pub fn create_sync_job(
+        self: &Arc<Self>,
+        segments: &[Segment],
+        has_commit_record: bool,
+    ) -> SyncJob {
         let synced_index = self.get_synced_index();
+        let candidates = &segments[..segments.len() - usize::from(has_commit_record)];
         let unsynced =
-            &segments[segments.partition_point(|s| s.get_next_index() <= synced_index)..];
+            &segments[candidates.partition_point(|s| s.get_next_index() <= synced_index)..];
         let Some(last) = unsynced.last() else { return SyncJob::new(|| Ok(())) };
         let (last_first_index, next_index) = (last.get_first_index(), last.get_next_index());
         let files: Vec<_> = unsynced.iter().map(|segment| segment.get_file().clone()).collect();
@@ -108,10 +143,13 @@ impl Durability {
         SyncJob::new(move || {
             this.latch.lock().run_sync(DESCRIPTION, || {
                 let synced_index = this.get_synced_index();
-                if synced_index >= next_index {
+                let has_new_records = synced_index < next_index;
+                if has_new_records || has_commit_record {
+                    files.iter().try_for_each(|file| file.sync())?;
+                }
+                if !has_new_records {
                     return Ok(());
                 }
-                files.iter().try_for_each(|file| file.sync())?;
                 let has_new_segment = last_first_index >= synced_index;
                 if has_new_segment {
                     this.file_system.sync_directory()?;
@@ -138,20 +176,28 @@ impl Durability {
         })
     }
 
-    /// Saves `manifest`, unless a later purge or a reset has superseded it.
+    /// Saves the first index of `manifest`, unless a later purge or a reset has superseded it.
     pub fn advance_manifest(&self, manifest: Manifest) -> Result<()> {
         let mut saved = self.saved_manifest.lock();
         if saved.salt == manifest.salt && saved.first_index < manifest.first_index {
+            let manifest = Manifest { first_index: manifest.first_index, ..*saved };
             manifest.write(&*self.file_system)?;
             *saved = manifest;
         }
         Ok(())
     }
 
+    /// The records before `commit_count` must be durable.
+    pub fn save_commit_count(&self, commit_count: u64) -> Result<()> {
+        let mut saved = self.saved_manifest.lock();
+        saved.commit_count = commit_count;
+        self.latch.lock().run_sync(DESCRIPTION, || saved.write(&*self.file_system))
+    }
+
     /// Does nothing while a purge is writing the manifest.
     pub fn repair_manifest(&self) -> Result<()> {
         if let Some(saved) = self.saved_manifest.try_lock()
-            && is_document_damaged(&*self.file_system, MANIFEST_NAME, FORMAT_VERSION)?
+            && is_document_damaged(&*self.file_system, MANIFEST_NAME, saved.get_version())?
         {
             saved.write(&*self.file_system)?;
         }

@@ -2,6 +2,9 @@
 //!
 //! New segments overwrite the files of purged ones. A sync of blocks that were written before needs
 //! no commit of the file system's journal (journal/raft-log.md).
+//!
+//! The log also saves how many of its records are committed. That count is written behind the last
+//! record, so one sync covers both (journal/bug-unproven-tail.md).
 
 mod durability;
 mod recovery;
@@ -28,6 +31,8 @@ pub struct RaftLog {
     manifest: Manifest,
     /// Contiguous from `manifest.first_index`; none is empty.
     segments: Vec<Segment>,
+    /// Durable, in a commit record or in the manifest.
+    commit_count: u64,
     /// Segments of the latest purge, which the manifest on disk excludes. A restart deletes them.
     spare_segments: Arc<Mutex<Vec<Segment>>>,
     durability: Arc<Durability>,
@@ -45,11 +50,19 @@ impl RaftLog {
         options: &StorageOptions,
         needed_index: u64,
     ) -> Result<Self> {
-        let (manifest, segments) = recovery::recover_log(&*file_system, options, needed_index)?;
+        let (manifest, segments, commit_count) =
+            recovery::recover_log(&*file_system, options, needed_index)?;
         let durability = Arc::new(Durability::open(file_system.clone(), manifest)?);
         let (segment_len, spare_segments) = (options.log_segment_len, Arc::default());
-        let mut log =
-            Self { file_system, segment_len, manifest, segments, spare_segments, durability };
+        let mut log = Self {
+            file_system,
+            segment_len,
+            manifest,
+            segments,
+            commit_count,
+            spare_segments,
+            durability,
+        };
         log.create_sync_job().run()?;
         Ok(log)
     }
@@ -103,7 +116,33 @@ impl RaftLog {
     }
 
     pub fn create_sync_job(&mut self) -> SyncJob {
-        self.durability.create_sync_job(&self.segments)
+        self.durability.create_sync_job(&self.segments, false)
+    }
+
+    /// Returns the highest count that [`Self::sync_with_commit_count`] has saved since the last reset.
+    pub fn get_commit_count(&self) -> u64 {
+        self.commit_count
+    }
+
+    /// Syncs all records, and in the same sync saves that those before `commit_count` are committed.
+    /// Release 0.5.0 refuses the log afterwards, until it is reset.
+    pub fn sync_with_commit_count(&mut self, commit_count: u64) -> Result<()> {
+        let next_index = self.get_next_index();
+        ensure_argument!(
+            commit_count <= next_index,
+            "commit count {commit_count} exceeds next_index {next_index}"
+        );
+        if commit_count <= self.commit_count {
+            return self.create_sync_job().run();
+        }
+        self.commit_count = commit_count;
+        match self.segments.last_mut() {
+            Some(segment) if self.manifest.has_commit_records() => {
+                segment.append_commit_record(self.durability.get_synced_index(), commit_count)?;
+                self.durability.create_sync_job(&self.segments, true).run()
+            }
+            _ => self.copy_commit_count_to_manifest(),
+        }
     }
 
     pub fn read(&self, index: u64) -> Result<Bytes> {
@@ -113,12 +152,18 @@ impl RaftLog {
     }
 
     /// Durably removes the records from `index` on. A crash leaves a prefix of the old log that
-    /// includes every synced record before `index`.
+    /// includes every synced record before `index`, and the commit count.
     pub fn truncate_from(&mut self, index: u64) -> Result<()> {
         let first_index = self.get_first_index();
         ensure_argument!(index >= first_index, "log index {index} is below {first_index}");
+        let commit_count = self.commit_count;
+        ensure_argument!(index >= commit_count, "log index {index} is below commit {commit_count}");
         if index >= self.get_next_index() {
             return Ok(());
+        }
+        // The last commit record can follow a removed record.
+        if self.manifest.commit_count < commit_count {
+            self.copy_commit_count_to_manifest()?;
         }
         self.durability.lower_synced_index(index)?;
         // One at a time from the end, because a gap between segments would be corruption.
@@ -160,7 +205,7 @@ impl RaftLog {
     /// segments. A purge leaves old records in the first segment, in the spares and in recycled files.
     pub fn erase_before(&mut self, index: u64) -> Result<()> {
         let first_index = index.clamp(self.get_first_index(), self.get_next_index());
-        let manifest = Manifest { salt: self.manifest.salt.wrapping_add(1), first_index };
+        let manifest = self.manifest.create_successor(first_index, self.commit_count);
         let mut segments = Vec::new();
         if first_index < self.get_next_index() {
             let payloads = (first_index..self.get_next_index()).map(|index| self.read(index));
@@ -182,8 +227,7 @@ impl RaftLog {
     /// Atomically and durably empties the log; the next record has index `next_index`.
     pub fn reset(&mut self, next_index: u64) -> Result<()> {
         // The new salt changes the segment names, so the old segments no longer belong to the log.
-        self.manifest =
-            Manifest { salt: self.manifest.salt.wrapping_add(1), first_index: next_index };
+        (self.manifest, self.commit_count) = (self.manifest.create_successor(next_index, 0), 0);
         self.durability.replace_manifest(self.manifest)?;
         let mut segments = self.segments.drain(..);
         segments.try_for_each(|segment| self.file_system.remove_file(&segment.get_name()))
@@ -193,6 +237,12 @@ impl RaftLog {
     pub fn get_len_from(&self, index: u64) -> u64 {
         let segments = &self.segments[self.count_segments_before(index)..];
         segments.iter().map(|segment| segment.len() - segment.get_offset(index)).sum()
+    }
+
+    fn copy_commit_count_to_manifest(&mut self) -> Result<()> {
+        self.create_sync_job().run()?;
+        self.manifest.commit_count = self.commit_count;
+        self.durability.save_commit_count(self.commit_count)
     }
 
     fn count_segments_before(&self, index: u64) -> usize {

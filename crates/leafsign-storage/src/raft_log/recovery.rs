@@ -9,14 +9,15 @@ use super::segment::{Segment, extract_records, format_name, parse_name};
 use crate::{File, FileSystem, Result, StorageError, StorageOptions};
 
 /// Returns the longest run of intact records, after removing all others. The caller syncs the
-/// returned segments. If the result is `Corrupt`, no file was changed.
+/// returned segments. If the result is `Corrupt`, no file was changed. It also returns the saved
+/// commit count.
 ///
 /// If a record before `needed_index` is damaged, the log starts at `needed_index` afterwards.
 pub fn recover_log(
     file_system: &dyn FileSystem,
     options: &StorageOptions,
     needed_index: u64,
-) -> Result<(Manifest, Vec<Segment>)> {
+) -> Result<(Manifest, Vec<Segment>, u64)> {
     let names = file_system.list_files()?;
     let segment_files: Vec<_> =
         names.iter().filter_map(|name| Some((name, parse_name(name)?))).collect();
@@ -26,8 +27,8 @@ pub fn recover_log(
         None => return Err(StorageError::from_corruption(MANIFEST_NAME, "the file is missing")),
     };
 
-    let mut synced_index = read_watermark(file_system, manifest.salt)?;
-    let mut next_index = manifest.first_index;
+    let mut synced_index = read_watermark(file_system, manifest.salt)?.max(manifest.commit_count);
+    let (mut next_index, mut commit_count) = (manifest.first_index, manifest.commit_count);
     let mut segments = Vec::new();
     let (mut files, mut obsolete_names) = (Vec::new(), Vec::new());
     for (name, (salt, first_index)) in segment_files {
@@ -37,23 +38,24 @@ pub fn recover_log(
         }
         let Some(file) = file_system.open_file(name)? else { continue };
         files.push(file.clone());
-        let (segment, claimed_synced_index) = Segment::scan(file, salt, first_index)?;
-        synced_index = synced_index.max(claimed_synced_index);
+        let (segment, scan) = Segment::scan(file, salt, first_index)?;
+        synced_index = synced_index.max(scan.synced_index);
         if first_index == next_index && segment.get_next_index() > next_index {
             next_index = segment.get_next_index();
+            commit_count = commit_count.max(scan.commit_count);
             segments.push(segment);
         } else {
             obsolete_names.push(name);
         }
     }
     if next_index < synced_index.min(needed_index) {
-        let payloads = read_records(&files, manifest.salt, needed_index)?;
+        let (payloads, later_count) = read_records(&files, manifest.salt, needed_index)?;
         check_end(manifest.salt, needed_index + payloads.len() as u64, synced_index)?;
         tracing::warn!(
             index = next_index,
             "dropping a damaged log record that a checkpoint covers"
         );
-        let manifest = Manifest { salt: manifest.salt.wrapping_add(1), first_index: needed_index };
+        let manifest = manifest.create_successor(needed_index, commit_count.max(later_count));
         write_segment(file_system, manifest, &payloads)?;
         manifest.write(file_system)?;
         return recover_log(file_system, options, needed_index);
@@ -67,10 +69,12 @@ pub fn recover_log(
         segment.truncate_from(next_index)?;
     }
     // After a failed fsync, these records can be in the page cache, marked clean, and not on disk.
-    for segment in segments.iter().filter(|segment| segment.get_next_index() > synced_index) {
-        segment.rewrite_from(synced_index)?;
+    // That includes the commit records of the last synced one.
+    let unsynced_index = synced_index.saturating_sub(manifest.has_commit_records().into());
+    for segment in segments.iter().filter(|segment| segment.get_next_index() > unsynced_index) {
+        segment.rewrite_from(unsynced_index)?;
     }
-    Ok((manifest, segments))
+    Ok((manifest, segments, commit_count))
 }
 
 /// Fails unless the intact records, which end before `next_index`, include all synced ones.
@@ -86,14 +90,20 @@ fn check_end(salt: u64, next_index: u64, synced_index: u64) -> Result<()> {
     Err(StorageError::from_corruption("the Raft log", detail))
 }
 
-/// Returns the payloads of the consecutive intact records from `first_index` on.
-fn read_records(files: &[Arc<dyn File>], salt: u64, first_index: u64) -> Result<Vec<Vec<u8>>> {
-    let mut payloads = Vec::new();
+/// Returns the payloads of the consecutive intact records from `first_index` on, and their last commit count.
+fn read_records(
+    files: &[Arc<dyn File>],
+    salt: u64,
+    first_index: u64,
+) -> Result<(Vec<Vec<u8>>, u64)> {
+    let (mut payloads, mut commit_count) = (Vec::new(), 0);
     for file in files {
         let (bytes, next_index) = (file.read_all()?, first_index + payloads.len() as u64);
-        payloads.extend(extract_records(&bytes, salt, next_index).into_iter().map(Vec::from));
+        let (records, count) = extract_records(&bytes, salt, next_index);
+        payloads.extend(records.into_iter().map(Vec::from));
+        commit_count = commit_count.max(count);
     }
-    Ok(payloads)
+    Ok((payloads, commit_count))
 }
 
 /// Durably writes a whole log. `manifest` has a new salt, so the segment counts only once that is saved.
@@ -114,7 +124,8 @@ pub fn write_segment(
 fn create_manifest(file_system: &dyn FileSystem, options: &StorageOptions) -> Result<Manifest> {
     // The salt appears in file names, so it must not reveal the key of the request ID index.
     let hasher = SipHasher13::new_with_key(&options.hash_seed);
-    let manifest = Manifest { salt: hasher.hash(MANIFEST_NAME.as_bytes()), first_index: 0 };
+    let salt = hasher.hash(MANIFEST_NAME.as_bytes());
+    let manifest = Manifest { salt, first_index: 0, commit_count: 0 };
     manifest.write(file_system)?;
     Ok(manifest)
 }

@@ -1,4 +1,6 @@
 //! One segment file of the Raft log, and its record format.
+//!
+//! *Commit records* can follow a record. They have no index of their own, and count as its last bytes.
 
 use std::sync::Arc;
 
@@ -8,6 +10,8 @@ use crate::{File, FileSystem, Result, StorageError};
 
 const NAME_PREFIX: &str = "log-";
 const HEADER_LEN: usize = 28;
+/// Set in the length field of a commit record.
+const COMMIT_FLAG: u32 = 1 << 31;
 
 pub struct Segment {
     file: Arc<dyn File>,
@@ -15,6 +19,15 @@ pub struct Segment {
     first_index: u64,
     /// The offset of each record, followed by the end of the last one.
     offsets: Vec<u64>,
+}
+
+/// What a file shows besides its records.
+#[derive(Default)]
+pub struct ScanResult {
+    /// The highest `synced_index` of any header, including those after a damaged record.
+    pub synced_index: u64,
+    /// That of the last commit record among the valid records, or 0.
+    pub commit_count: u64,
 }
 
 impl Segment {
@@ -45,15 +58,17 @@ impl Segment {
         Ok(Self { file, salt, first_index, offsets: vec![0] })
     }
 
-    /// Takes the valid records at the start of `file`. Also returns the highest `synced_index` of
-    /// any record header in the file, including those after a damaged record.
-    pub fn scan(file: Arc<dyn File>, salt: u64, first_index: u64) -> Result<(Self, u64)> {
+    /// Takes the valid records at the start of `file`.
+    pub fn scan(file: Arc<dyn File>, salt: u64, first_index: u64) -> Result<(Self, ScanResult)> {
         let bytes = file.read_all()?;
         let mut segment = Self { file, salt, first_index, offsets: vec![0] };
-        let (mut offset, mut synced_index) = (0, 0);
-        while let Some(header) = decode_record(&bytes[offset..], salt, segment.get_next_index()) {
-            offset += HEADER_LEN + header.payload_len as usize;
-            segment.offsets.push(offset as u64);
+        let (mut offset, mut synced_index, mut commit_count) = (0, 0, 0);
+        while let Some((header, payload)) =
+            decode_record(&bytes[offset..], salt, segment.get_next_index())
+        {
+            offset += HEADER_LEN + payload.len();
+            segment.add_end_offset(&header, offset as u64);
+            commit_count = header.find_commit_count(payload).unwrap_or(commit_count);
             synced_index = synced_index.max(header.synced_index);
         }
         while let Some(window) = bytes.get(offset..offset + HEADER_LEN) {
@@ -64,7 +79,7 @@ impl Segment {
             let old_header = header.filter(|header| header.index < first_index);
             offset += old_header.map_or(1, |header| HEADER_LEN + header.payload_len as usize);
         }
-        Ok((segment, synced_index))
+        Ok((segment, ScanResult { synced_index, commit_count }))
     }
 
     pub fn get_file(&self) -> &Arc<dyn File> {
@@ -94,27 +109,45 @@ impl Segment {
     }
 
     pub fn append_record(&mut self, synced_index: u64, payload: &[u8]) -> Result<()> {
+        self.write_record(synced_index, false, payload)
+    }
+
+    /// The segment must have a record.
+    pub fn append_commit_record(&mut self, synced_index: u64, commit_count: u64) -> Result<()> {
+        self.write_record(synced_index, true, &commit_count.to_le_bytes())
+    }
+
+    fn write_record(&mut self, synced_index: u64, is_commit: bool, payload: &[u8]) -> Result<()> {
         let header = Header {
             index: self.get_next_index(),
             synced_index,
+            is_commit,
             payload_len: payload.len() as u32,
             payload_checksum: crc32fast::hash(payload),
         };
         let record = [&header.encode(self.salt), payload].concat();
         self.file.write_at(self.len(), &record)?;
-        self.offsets.push(self.len() + record.len() as u64);
+        self.add_end_offset(&header, self.len() + record.len() as u64);
         Ok(())
+    }
+
+    fn add_end_offset(&mut self, header: &Header, end_offset: u64) {
+        if header.is_commit {
+            self.offsets.pop();
+        }
+        self.offsets.push(end_offset);
     }
 
     pub fn read_record(&self, index: u64) -> Result<Bytes> {
         let offset = self.get_offset(index);
         let record =
             self.file.read_range(offset, (self.get_offset(index + 1) - offset) as usize)?;
-        if decode_record(&record, self.salt, index).is_none() {
+        let Some((_, payload)) = decode_record(&record, self.salt, index) else {
             let detail = format!("record {index} at offset {offset} fails its checksum");
             return Err(StorageError::from_corruption(&self.get_name(), detail));
-        }
-        Ok(Bytes::from(record).slice(HEADER_LEN..))
+        };
+        let range = HEADER_LEN..HEADER_LEN + payload.len();
+        Ok(Bytes::from(record).slice(range))
     }
 
     /// Removes the records from `index` on, and any bytes after them. Does not sync.
@@ -142,43 +175,54 @@ pub fn parse_name(name: &str) -> Option<(u64, u64)> {
 }
 
 /// Returns the payloads of the consecutive intact records from `first_index` on, wherever in `bytes`
-/// they start.
-pub fn extract_records(bytes: &[u8], salt: u64, first_index: u64) -> Vec<&[u8]> {
+/// they start, and the last commit count among them.
+pub fn extract_records(bytes: &[u8], salt: u64, first_index: u64) -> (Vec<&[u8]>, u64) {
     let is_start = |offset: &usize| decode_record(&bytes[*offset..], salt, first_index).is_some();
     let mut rest = &bytes[(0..bytes.len()).find(is_start).unwrap_or(bytes.len())..];
-    let mut payloads = Vec::new();
-    while let Some(header) = decode_record(rest, salt, first_index + payloads.len() as u64) {
-        let (payload, tail) = rest[HEADER_LEN..].split_at(header.payload_len as usize);
-        payloads.push(payload);
-        rest = tail;
+    let (mut payloads, mut commit_count) = (Vec::new(), 0);
+    while let Some((header, payload)) =
+        decode_record(rest, salt, first_index + payloads.len() as u64)
+    {
+        match header.find_commit_count(payload) {
+            Some(count) => commit_count = count,
+            None => payloads.push(payload),
+        }
+        rest = &rest[HEADER_LEN + payload.len()..];
     }
-    payloads
+    (payloads, commit_count)
 }
 
-/// Returns the header if `bytes` starts with the intact record `index`.
-fn decode_record(bytes: &[u8], salt: u64, index: u64) -> Option<Header> {
+/// Returns the header and the payload if `bytes` starts with the intact record `index`, or with a
+/// commit record that precedes it.
+fn decode_record(bytes: &[u8], salt: u64, index: u64) -> Option<(Header, &[u8])> {
     let (header, rest) = bytes.split_at_checked(HEADER_LEN)?;
     let header = Header::decode(header, salt)?;
     let payload = rest.get(..header.payload_len as usize)?;
-    (header.index == index && crc32fast::hash(payload) == header.payload_checksum).then_some(header)
+    (header.index == index && crc32fast::hash(payload) == header.payload_checksum)
+        .then_some((header, payload))
 }
 
 struct Header {
     index: u64,
     /// Every record before this index was durable when this record was written.
     synced_index: u64,
+    is_commit: bool,
     payload_len: u32,
     payload_checksum: u32,
 }
 
 impl Header {
+    fn find_commit_count(&self, payload: &[u8]) -> Option<u64> {
+        self.is_commit.then(|| payload.try_into().map_or(0, u64::from_le_bytes))
+    }
+
     fn encode(&self, salt: u64) -> [u8; HEADER_LEN] {
         let mut bytes = [0; HEADER_LEN];
         let (fields, mut checksum) = bytes.split_at_mut(HEADER_LEN - 4);
         let mut output = &mut *fields;
         output.put_u64_le(self.index);
         output.put_u64_le(self.synced_index);
-        output.put_u32_le(self.payload_len);
+        output.put_u32_le(self.payload_len | if self.is_commit { COMMIT_FLAG } else { 0 });
         output.put_u32_le(self.payload_checksum);
         checksum.put_u32_le(compute_header_checksum(fields, salt));
         bytes
@@ -186,10 +230,13 @@ impl Header {
 
     fn decode(bytes: &[u8], salt: u64) -> Option<Self> {
         let mut input = bytes;
+        let (index, synced_index, len_field) =
+            (input.get_u64_le(), input.get_u64_le(), input.get_u32_le());
         let header = Self {
-            index: input.get_u64_le(),
-            synced_index: input.get_u64_le(),
-            payload_len: input.get_u32_le(),
+            index,
+            synced_index,
+            is_commit: len_field & COMMIT_FLAG != 0,
+            payload_len: len_field & !COMMIT_FLAG,
             payload_checksum: input.get_u32_le(),
         };
         // The range check keeps a search through megabytes of payload from matching by chance.

@@ -1,8 +1,10 @@
+use std::ops::RangeInclusive;
+
 use fastrand::Rng;
 use proptest::prelude::*;
 
 use super::*;
-use crate::{MAX_LOG_RECORD_LEN, RaftLog, SyncJob};
+use crate::{MAX_LOG_RECORD_LEN, RaftLog, StorageError, SyncJob};
 
 fn open_log(disk: &MemoryFileSystem) -> Result<RaftLog> {
     RaftLog::open(share_disk(disk), &create_options())
@@ -145,6 +147,52 @@ fn detects_damage_after_opening() {
     assert!(is_corrupt(log.read(0)));
 }
 
+/// Returns a disk like [`create_synced_disk`], on which each sync has committed all earlier records.
+fn create_committed_disk() -> MemoryFileSystem {
+    let disk = MemoryFileSystem::new();
+    let mut log = open_log(&disk).unwrap();
+    for index in 0..12 {
+        log.append(index, &[index as u8; 72]).unwrap();
+        log.sync_with_commit_count(index).unwrap();
+    }
+    disk
+}
+
+#[test]
+fn saves_the_commit_count_in_the_sync_of_a_record() {
+    let disk = MemoryFileSystem::new();
+    let mut log = open_log(&disk).unwrap();
+    log.append(0, b"first").unwrap();
+    log.sync_with_commit_count(1).unwrap();
+    // The record, the commit record, one sync and the watermark.
+    disk.set_operation_limit(Some(4));
+    log.append(1, b"second").unwrap();
+    log.sync_with_commit_count(2).unwrap();
+    disk.lose_power(0);
+    assert_eq!(open_log(&disk).unwrap().get_commit_count(), 2);
+}
+
+#[test]
+fn keeps_the_commit_count_when_it_drops_a_damaged_record_that_a_checkpoint_covers() {
+    let disk = create_committed_disk();
+    disk.flip_bit(&list_segments(&disk).pop().unwrap(), 0);
+    let log = RaftLog::open_from(share_disk(&disk), &create_options(), 10).unwrap();
+    assert_eq!((log.get_first_index(), log.get_commit_count()), (10, 11));
+    assert_eq!(read_records(&log), [[10; 72], [11; 72]]);
+}
+
+#[test]
+fn has_the_manifest_of_earlier_releases_only_without_a_commit_count() {
+    let read_old_manifest = |disk| crate::read_document(disk, "log-manifest", 1);
+    let disk = create_committed_disk();
+    let error = read_old_manifest(&disk).unwrap_err();
+    assert!(matches!(error, StorageError::UnsupportedVersion { found: 2, .. }), "{error}");
+    let mut log = open_log(&disk).unwrap();
+    assert!(is_invalid_argument(log.truncate_from(10)));
+    log.reset(20).unwrap();
+    read_old_manifest(&disk).unwrap();
+}
+
 /// A log, and what it may contain after a crash.
 struct LogModel {
     log: RaftLog,
@@ -152,6 +200,8 @@ struct LogModel {
     records: Vec<Vec<u8>>,
     max_first_index: u64,
     durable_index: u64,
+    /// From the durable commit count to that of a call that has not returned successfully.
+    commit_counts: RangeInclusive<u64>,
     /// The argument of a `reset` that has not returned successfully.
     pending_reset: Option<u64>,
     /// Each with the index before which it makes records durable.
@@ -163,22 +213,25 @@ impl LogModel {
         let mut records = vec![Vec::new(); log.get_first_index() as usize];
         records.extend(read_records(&log));
         let (max_first_index, durable_index) = (log.get_first_index(), log.get_next_index());
-        Self { log, records, max_first_index, durable_index, pending_reset: None, jobs: Vec::new() }
+        let commit_counts = log.get_commit_count()..=log.get_commit_count();
+        let (pending_reset, jobs) = (None, Vec::new());
+        Self { log, records, max_first_index, durable_index, commit_counts, pending_reset, jobs }
     }
 
     fn run_random_operation(&mut self, rng: &mut Rng) -> Result<()> {
         let next_index = self.log.get_next_index();
         let index = rng.u64(self.log.get_first_index()..=next_index);
-        match rng.u8(..40) {
+        match rng.u8(..46) {
             0 => {
                 let index = *self.pending_reset.insert(rng.u64(..next_index + 5));
                 self.log.reset(index)?;
                 self.records = vec![Vec::new(); index as usize];
                 (self.max_first_index, self.durable_index) = (index, index);
-                self.pending_reset = None;
+                (self.pending_reset, self.commit_counts) = (None, 0..=0);
                 self.jobs.iter_mut().for_each(|job| job.1 = 0);
             }
             1..=3 => {
+                let index = index.max(*self.commit_counts.end());
                 self.durable_index = self.durable_index.min(index);
                 self.log.truncate_from(index)?;
                 self.records.truncate(index as usize);
@@ -193,6 +246,17 @@ impl LogModel {
                 let (job, durable_index) = self.jobs.swap_remove(rng.usize(..self.jobs.len()));
                 job.run()?;
                 self.durable_index = self.durable_index.max(durable_index);
+            }
+            40..=44 => {
+                let (durable_count, count) = (*self.commit_counts.end(), index);
+                self.commit_counts = durable_count..=durable_count.max(count);
+                self.log.sync_with_commit_count(count)?;
+                self.commit_counts = durable_count.max(count)..=durable_count.max(count);
+                self.durable_index = next_index;
+            }
+            45 => {
+                self.max_first_index = self.max_first_index.max(index);
+                self.log.erase_before(index)?;
             }
             _ => {
                 self.records.push(generate_bytes(rng, 150));
@@ -210,6 +274,10 @@ impl LogModel {
         }
         assert!(first_index <= self.max_first_index, "unpurged records were lost");
         assert!(next_index >= self.durable_index, "synced records were lost");
+        // A purge can remove a commit record that only counts purged records.
+        let (min_count, max_count) = self.commit_counts.clone().into_inner();
+        assert!(log.get_commit_count().max(first_index) >= min_count, "the commit count was lost");
+        assert!(log.get_commit_count() <= max_count, "the commit count was never saved");
         assert_eq!(read_records(log), self.records[first_index as usize..next_index as usize]);
     }
 }

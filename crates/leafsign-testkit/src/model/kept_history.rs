@@ -2,12 +2,17 @@
 //!
 //! A revert takes every log and the leader's memory back, but no head. So a ballot can have two
 //! entries at one index.
+//!
+//! A replica answers only what a disk shows to be committed (H13). So the disks keep each reply, even
+//! without the heads.
 
 use stateright::Property;
 
 use crate::model::{LOWER_LEAVES, Model, Protocol};
 
 pub const KEEPS_BINDINGS: &str = "a restore keeps each answered binding of its log";
+pub const KEEPS_REPLIES: &str =
+    "H13: a restore of all disks keeps each earlier reply, without a head";
 
 const SLOT_COUNT: usize = 3;
 
@@ -19,6 +24,8 @@ pub struct Config {
     pub election_count: u8,
     /// Whether [`KEEPS_BINDINGS`] must also hold for a log that the heads have passed.
     pub requires_overtaken_bindings: bool,
+    /// Whether the replicas save their commits, and reply.
+    pub has_replies: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -29,6 +36,11 @@ pub enum Mutant {
     CountsOneHead,
     /// A mark of an entry's ballot counts although the log does not contain it.
     CountsMarkBeyondLog,
+    RepliesBeforeCommitIsSaved,
+    /// Replacing the end of a log also removes its saved commit.
+    ReplacementRemovesCommit,
+    /// Another disk's saved commit counts by its index, although the log has another entry there.
+    ComparesSavedIndex,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -43,6 +55,14 @@ pub enum Action {
     Elect {
         slot: usize,
         voter: usize,
+    },
+    /// The replica counts the heads, and syncs the result.
+    SaveCommit {
+        slot: usize,
+    },
+    /// Any replica answers, since it knows of this disk's commit.
+    Reply {
+        slot: usize,
     },
     TakeSnapshot,
     /// Returns to the first snapshot.
@@ -64,6 +84,10 @@ struct Group {
     leader: usize,
     ballot: u8,
     commit_count: usize,
+    /// The commit count on each disk.
+    saved_counts: [usize; SLOT_COUNT],
+    /// For the checker only: the entries that a client has got by now.
+    replied_count: usize,
 }
 
 #[derive(Clone, Debug, Default, Eq, Hash, PartialEq)]
@@ -99,8 +123,13 @@ impl Protocol for State {
         actions.extend((self.snapshots.len() < 2).then_some(Action::TakeSnapshot));
         actions.extend((self.snapshots.len() == 2 && !self.has_reverted).then_some(Action::Revert));
         for (slot, (log, head)) in logs.iter().zip(&self.heads).enumerate() {
-            if head.vote <= *ballot && passes_mark(&logs[*leader], head) {
+            let saved = &log[..self.group.saved_counts[slot]];
+            let keeps_commits = logs[*leader].starts_with(saved);
+            if head.vote <= *ballot && passes_mark(&logs[*leader], head) && keeps_commits {
                 actions.push(Action::Replicate { slot });
+            }
+            if model.config.has_replies {
+                actions.extend([Action::SaveCommit { slot }, Action::Reply { slot }]);
             }
             if head.vote <= *ballot && get_ballot(log) == Some(*ballot) && passes_mark(log, head) {
                 actions.push(Action::WriteHead { slot });
@@ -114,7 +143,7 @@ impl Protocol for State {
         }
     }
 
-    fn apply_action(&mut self, _: &KeptHistoryModel, action: Action) {
+    fn apply_action(&mut self, model: &KeptHistoryModel, action: Action) {
         let Group { leader, ballot, commit_count, .. } = self.group;
         match action {
             Action::Append => {
@@ -122,7 +151,24 @@ impl Protocol for State {
                 let entry = Entry { ballot, request: self.request_count, commit_count };
                 self.group.logs[leader].push(entry);
             }
-            Action::Replicate { slot } => self.group.logs[slot] = self.group.logs[leader].clone(),
+            Action::Replicate { slot } => {
+                let Group { logs, saved_counts, .. } = &mut self.group;
+                let is_replacement = !logs[leader].starts_with(&logs[slot]);
+                if is_replacement && model.mutant == Some(Mutant::ReplacementRemovesCommit) {
+                    saved_counts[slot] = 0;
+                }
+                logs[slot] = logs[leader].clone();
+            }
+            Action::SaveCommit { slot } => {
+                self.group.saved_counts[slot] = self.count_known_commits(slot)
+            }
+            Action::Reply { slot } => {
+                let count = match model.mutant {
+                    Some(Mutant::RepliesBeforeCommitIsSaved) => self.count_known_commits(slot),
+                    _ => self.group.saved_counts[slot],
+                };
+                self.group.replied_count = self.group.replied_count.max(count);
+            }
             Action::WriteHead { slot } => {
                 self.heads[slot] = Head { vote: ballot, mark: self.group.logs[slot].clone() };
                 let log = &self.group.logs[leader];
@@ -158,6 +204,11 @@ impl Protocol for State {
                         || state.count_kept_entries(model, log) >= answered.count()
                 })
             }),
+            Property::always(KEEPS_REPLIES, |model, state: &State| {
+                let logs = state.group.logs.iter();
+                let log = logs.max_by_key(|log| (get_ballot(log), log.len())).expect("three logs");
+                count_saved_commits(model, log, &state.group) >= state.group.replied_count
+            }),
             Property::sometimes(
                 "a snapshot holds a rival of an answered entry",
                 |_, state: &State| {
@@ -180,16 +231,23 @@ impl State {
         self.snapshots.iter().chain([&self.group]).flat_map(|group| &group.logs)
     }
 
+    fn count_known_commits(&self, slot: usize) -> usize {
+        let log = &self.group.logs[slot];
+        self.count_commits(log, 2, |mark| log.starts_with(mark)).max(self.group.saved_counts[slot])
+    }
+
+    /// Any disk of any snapshot can take part in the restore.
     fn count_kept_entries(&self, model: &KeptHistoryModel, log: &[Entry]) -> usize {
-        let logged_count = log.iter().map(|entry| entry.commit_count).max().unwrap_or(0);
-        logged_count.max(match model.mutant {
+        let groups = self.snapshots.iter().chain([&self.group]);
+        let saved_count = groups.map(|group| count_saved_commits(model, log, group)).max();
+        saved_count.unwrap_or(0).max(match model.mutant {
             Some(Mutant::KeepsWholeLog) => log.len(),
             Some(Mutant::IgnoresHeads) => 0,
             Some(Mutant::CountsOneHead) => self.count_commits(log, 1, |mark| log.starts_with(mark)),
             Some(Mutant::CountsMarkBeyondLog) => {
                 self.count_commits(log, 2, |mark| log.starts_with(mark) || mark.len() > log.len())
             }
-            None => self.count_commits(log, 2, |mark| log.starts_with(mark)),
+            _ => self.count_commits(log, 2, |mark| log.starts_with(mark)),
         })
     }
 
@@ -211,6 +269,17 @@ impl State {
         };
         (1..=log.len()).rfind(is_committed).unwrap_or(0)
     }
+}
+
+/// Returns how many entries of `log` are committed, by that log and by the disks of `group`.
+fn count_saved_commits(model: &KeptHistoryModel, log: &[Entry], group: &Group) -> usize {
+    let saved = group.logs.iter().zip(group.saved_counts).map(|(log, count)| &log[..count]);
+    let contained = saved.filter(|saved| match model.mutant {
+        Some(Mutant::ComparesSavedIndex) => saved.len() <= log.len(),
+        _ => log.starts_with(saved),
+    });
+    let logged_counts = log.iter().map(|entry| entry.commit_count);
+    contained.map(<[Entry]>::len).chain(logged_counts).max().unwrap_or(0)
 }
 
 fn get_ballot(log: &[Entry]) -> Option<u8> {

@@ -137,6 +137,7 @@ impl ReplicaMachine {
         let Disk { metadata, state, archive, log_files, log } =
             Disk::open(&disk, &config.storage, config.max_cluster_version)?;
         self.attach_backup(&archive)?;
+        let log = (log, log_files.get_commit_count());
         let workers = Workers::new(
             &config,
             disk,

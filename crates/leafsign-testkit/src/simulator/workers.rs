@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fastrand::Rng;
 use leafsign_ledger::disk::CopyProgress;
@@ -30,8 +31,10 @@ pub struct Workers {
     rng: Rng,
     max_delay_ms: u64,
     log_tasks: Vec<LogTask>,
-    /// The end of the running group commit, and the count of `log_tasks` in it.
-    log_group: Option<(u64, usize)>,
+    /// The start and the end of the running group commit, and the count of `log_tasks` in it.
+    log_group: Option<(u64, u64, usize)>,
+    /// See [`LogWriter::record_duration`].
+    commit_deadline_ms: u64,
     apply_tasks: ApplyQueue,
     /// The time at which the applier finishes each of its next tasks.
     apply_end_times_ms: VecDeque<u64>,
@@ -90,6 +93,7 @@ impl Workers {
             max_delay_ms,
             log_tasks: Vec::new(),
             log_group: None,
+            commit_deadline_ms: 0,
             apply_tasks: ApplyQueue::default(),
             apply_end_times_ms: VecDeque::new(),
             jobs: Vec::new(),
@@ -178,15 +182,23 @@ impl Workers {
     ) -> Result<(), ReplicaError> {
         let mut jobs = Vec::new();
         while due_ms >= self.log_stalled_until_ms && !self.log_tasks.is_empty() {
+            if self.log_group.is_none()
+                && due_ms < self.commit_deadline_ms
+                && self.log_writer.awaits_commit(&self.log_tasks)
+            {
+                break;
+            }
             let new_group =
-                (now_ms + self.disk_delay_ms + self.draw_delay_ms(), self.log_tasks.len());
-            let (end_ms, task_count) = *self.log_group.get_or_insert(new_group);
+                (now_ms, now_ms + self.disk_delay_ms + self.draw_delay_ms(), self.log_tasks.len());
+            let (start_ms, end_ms, task_count) = *self.log_group.get_or_insert(new_group);
             if end_ms > due_ms {
                 break;
             }
             self.log_group = None;
             completions
                 .extend(self.log_writer.run_tasks(self.log_tasks.drain(..task_count), &mut jobs)?);
+            let wait = self.log_writer.record_duration(Duration::from_millis(end_ms - start_ms));
+            self.commit_deadline_ms = now_ms + wait.as_millis() as u64;
         }
         while due_ms >= self.applier_stalled_until_ms
             && self.apply_end_times_ms.pop_front_if(|end_ms| *end_ms <= due_ms).is_some()

@@ -2,10 +2,12 @@
 
 use leafsign_protocol::admin::AdminReply;
 use leafsign_protocol::admin::{AdminRequest, TeamUpdate};
-use leafsign_protocol::operator::RestoreRequest;
+use leafsign_protocol::mutants::Mutant;
+use leafsign_protocol::operator::{RecoveryPlan, RestoreRequest};
 use leafsign_protocol::{ErrorCode, TokenHash};
 use leafsign_testkit::simulator::{
-    Answer, Fault, MAIN_KEY, NodeId, Request, TEAM, World, run_scenario,
+    Answer, Cut, Fault, MAIN_KEY, NodeId, Property, Request, Settings, Stop, TEAM, World,
+    run_scenario,
 };
 
 use crate::generations::{SECTOR_STARTS, get_first_unused_leaf};
@@ -28,26 +30,40 @@ fn is_replayed(world: &mut World, request: Request) -> Outcome<bool> {
     }
 }
 
-/// Restores disks from now, on which nothing shows that the last entry is committed.
-fn restore_current_disks(world: &mut World) -> Outcome {
+/// Restores disks whose last entry has the decision of `request`, but which do not show its commit.
+fn restore_disks_before_commit(world: &mut World, request: Request) -> Outcome<RecoveryPlan> {
+    cut_links(world, world.list_stores(), list_replicas(world), Cut::Hold, 100);
+    world.send_request(0, request);
+    world.run_for(60)?;
+    restore_current_disks(world)
+}
+
+/// The heads pass the end of these disks, and so show none of their commits.
+fn restore_current_disks(world: &mut World) -> Outcome<RecoveryPlan> {
     world.inject_fault(Fault::TakeSnapshot);
     world.run_for(6000)?;
     drop_frames_in_flight(world)?;
     world.inject_fault(Fault::RestoreDisks { nodes: list_replicas(world), snapshot: 0 });
     wait_for_seal(world)?;
-    recover_restored(world).map(drop)
+    recover_restored(world)
 }
 
 #[test]
 fn repeats_the_protective_change_in_the_last_entry() {
     type CreateChange = fn(String) -> AdminRequest;
-    let changes: [CreateChange; 4] = [
+    let changes: [CreateChange; 6] = [
         |id| AdminRequest::RevokeToken { team: TEAM.into(), id },
         |_| AdminRequest::SetKeyFrozen { name: MAIN_KEY.into(), is_frozen: true },
         |_| AdminRequest::SetTeamSuspended { name: Some(TEAM.into()), is_suspended: true },
         |_| AdminRequest::UpdateTeam {
             name: TEAM.into(),
             update: TeamUpdate { revoke_keys: vec![MAIN_KEY.into()], ..TeamUpdate::default() },
+        },
+        |_| AdminRequest::DeleteTeam { name: TEAM.into() },
+        |_| {
+            let grant_claims = [(MAIN_KEY.into(), [("ref".into(), "main".into())].into())].into();
+            let update = TeamUpdate { grant_claims, ..TeamUpdate::default() };
+            AdminRequest::UpdateTeam { name: TEAM.into(), update }
         },
     ];
     let sign_as_team = |world: &mut World| -> Outcome<Option<ErrorCode>> {
@@ -65,8 +81,9 @@ fn repeats_the_protective_change_in_the_last_entry() {
             let Some(Answer::Admin(AdminReply::Token(token), _)) = create_token(world)? else {
                 panic!("expected a token")
             };
-            call_admin(world, create_change(token.id))?;
-            restore_current_disks(world)?;
+            let change = Request::Admin(create_change(token.id));
+            let dropped = restore_disks_before_commit(world, change)?.dropped.0;
+            assert!(!dropped.changes.is_empty() && !dropped.restrictions.is_empty(), "{dropped:?}");
             call_admin(world, AdminRequest::SetTeamSuspended { name: None, is_suspended: false })?;
             let code = sign_as_team(world)?;
             assert!(
@@ -85,8 +102,7 @@ fn confirms_no_change_of_which_it_repeats_only_a_part() {
         let (revoke_keys, rate_limit) = (vec![MAIN_KEY.into()], Some(7));
         let update = TeamUpdate { revoke_keys, rate_limit, ..TeamUpdate::default() };
         let call = world.identify_change(AdminRequest::UpdateTeam { name: TEAM.into(), update });
-        assert!(matches!(world.call_signer(0, call.clone(), 5000)?, Some(Answer::Admin(..))));
-        restore_current_disks(world)?;
+        assert_eq!(restore_disks_before_commit(world, call.clone())?.dropped.0.changes.len(), 1);
         let answer = world.call_signer(0, call, 5000)?;
         assert!(
             matches!(&answer, Some(Answer::Refusal(it)) if it.detail.contains("outcome is unknown")),
@@ -111,19 +127,84 @@ fn keeps_the_last_binding_if_the_heads_show_its_commit() {
     });
 }
 
-/// The heads' marks are beyond the log, so they cannot show that they continue its last entry.
 #[test]
-fn shows_limit_of_a_last_binding_whose_commit_nothing_proves() {
-    let mut is_kept = false;
-    let report = run_scenario(0, create_settings(), |world| {
+fn keeps_the_last_answered_binding_of_a_snapshot() {
+    assert_passes(&create_settings(), |world| {
         keep_signing(world, 1500)?;
         let request = world.create_sign_request(MAIN_KEY);
         is_replayed(world, request.clone())?;
         restore_current_disks(world)?;
-        is_replayed(world, request).map(|it| is_kept = it)
+        assert!(is_replayed(world, request)?, "the restore dropped the binding");
+        Ok(())
     });
-    assert_eq!(report.violation, None);
-    assert!(!is_kept, "the restore kept a binding whose commit nothing shows");
+}
+
+#[test]
+fn keeps_the_last_binding_on_the_disk_of_a_replica_that_has_not_answered_it() {
+    assert_passes(&create_settings(), |world| {
+        choose_home(world, 1)?;
+        keep_signing(world, 1500)?;
+        let (mut nodes, request) = (rank_replicas(world), world.create_sign_request(MAIN_KEY));
+        is_replayed(world, request.clone())?;
+        world.run_for(150)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        world.run_for(6000)?;
+        drop_frames_in_flight(world)?;
+        world.inject_fault(Fault::RestoreDisks { nodes: nodes.split_off(2), snapshot: 0 });
+        world.inject_fault(Fault::EraseDisks(nodes));
+        wait_for_seal(world)?;
+        recover_restored(world)?;
+        assert!(is_replayed(world, request)?, "the restore dropped the binding");
+        Ok(())
+    });
+}
+
+/// No reply has left before such a snapshot, and another history can have given the leaf to another request.
+#[test]
+fn announces_a_binding_whose_commit_no_disk_shows() {
+    assert_passes(&create_settings(), |world| {
+        keep_signing(world, 1500)?;
+        let request = world.create_sign_request(MAIN_KEY);
+        assert_eq!(restore_disks_before_commit(world, request.clone())?.dropped.0.binding_count, 1);
+        assert!(!is_replayed(world, request)?, "the restore kept an unproven binding");
+        Ok(())
+    });
+}
+
+/// Every node loses power at the moment of the last reply, and the stores are lost.
+fn start_generation_on_intact_disks(world: &mut World) -> Outcome {
+    let how = Stop::PowerLoss;
+    world.inject_fault(Fault::Stop { nodes: world.list_nodes(), how, downtime_ms: 100 });
+    drop_frames_in_flight(world)?;
+    world.inject_fault(Fault::EraseDisks([world.list_stores(), vec![NodeId::Signer(0)]].concat()));
+    wait_for_seal(world)?;
+    start_generation(world).map(drop)
+}
+
+#[test]
+fn generation_on_intact_disks_keeps_each_answered_binding_and_key() {
+    for home_rank in 0..2 {
+        assert_passes(&Settings { max_job_delay_ms: 20, ..create_settings() }, |world| {
+            choose_home(world, home_rank)?;
+            keep_signing(world, 1500)?;
+            let request = world.create_sign_request(MAIN_KEY);
+            is_replayed(world, request.clone())?;
+            start_generation_on_intact_disks(world)?;
+            assert!(is_replayed(world, request)?, "the generation dropped the binding");
+            create_key(world, "last", "h10w2")?;
+            start_generation_on_intact_disks(world)?;
+            sign(world, "last")
+        });
+    }
+}
+
+#[test]
+fn catches_a_reply_before_a_disk_shows_its_commit() {
+    let settings =
+        Settings { max_job_delay_ms: 20, durability_check_percent: 100, ..create_settings() };
+    assert_caught(Mutant::RepliesBeforeCommitIsSaved, Property::Durability, settings, |world| {
+        (0..5).try_for_each(|_| sign(world, MAIN_KEY))
+    });
 }
 
 /// Rolls back all replicas but `ledger-0`, which then has the only copy of the returned request's

@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use clap::ArgGroup;
 use leafsign_protocol::operator::{
-    FormerStoreUrls, MigrationOptions, OperatorRequest, RecoveryPlan, RestoreRequest,
-    StoresAssertion,
+    DroppedEntries, FormerStoreUrls, MigrationOptions, OperatorRequest, RecoveryPlan,
+    RestoreRequest, StoresAssertion,
 };
 use leafsign_protocol::{Appended, Epoch, MAX_GENERATION, Slot, TokenHash};
 use leafsign_store::StoreUrl;
@@ -222,9 +222,10 @@ async fn recover_restored(
     check_highest_log(operator, None).await?;
     let (_, reply) =
         operator.call_cluster(|| OperatorRequest::PlanRestore(request.clone())).await?;
-    let shown_plan = expect_reply!(reply, RecoveryPlan)?;
+    let mut shown_plan = expect_reply!(reply, RecoveryPlan)?;
     let origin = shown_plan.origin.0.context("the plan of a restore names no cluster")?;
     check_generation_has_no_receipt(args, origin)?;
+    add_keys_of_receipt(args, origin, &mut shown_plan);
     if args.dry_run {
         return print_result(options, &describe_plan(&shown_plan), |_| format_plan(&shown_plan));
     }
@@ -244,7 +245,8 @@ async fn recover_restored(
     }
     let (slot, reply) =
         operator.call_cluster(|| OperatorRequest::PrepareRestore(request.clone())).await?;
-    let plan = expect_reply!(reply, RecoveryPlan)?;
+    let mut plan = expect_reply!(reply, RecoveryPlan)?;
+    add_keys_of_receipt(args, origin, &mut plan);
     ensure!(
         args.yes || plan.last_entry_time_ms >= shown_plan.last_entry_time_ms,
         "the replica with the latest log stopped answering, so more entries would be lost than \
@@ -271,7 +273,8 @@ async fn recover_restored(
     let default_path =
         || args.operator.operator_config.with_file_name(format!("receipt-{}.json", plan.epoch));
     let receipt_path = args.receipt_output.clone().unwrap_or_else(default_path);
-    if let Err(error) = Receipt::new(origin, plan.epoch).save(&receipt_path) {
+    let key_names = plan.losses.iter().map(|loss| loss.name.clone());
+    if let Err(error) = Receipt::new(origin, plan.epoch, key_names).save(&receipt_path) {
         eprintln!("warning: {error:#}; save the receipt with `leafsign cluster receipt`");
     }
     let mut text = format!("{}The ledger is unsealed.\n", format_plan(&plan));
@@ -312,6 +315,15 @@ fn check_generation_has_no_receipt(args: &Args, origin: Epoch) -> anyhow::Result
             receipt.generation
         ),
         _ => Ok(()),
+    }
+}
+
+/// Without the stores, only a receipt shows the keys that the data lacks.
+fn add_keys_of_receipt(args: &Args, origin: Epoch, plan: &mut RecoveryPlan) {
+    let directory = get_parent_directory(&args.operator.operator_config);
+    if let Some((receipt, _)) = Receipt::find_latest(directory, origin).filter(|_| args.stores_lost)
+    {
+        receipt.add_missing_keys(plan);
     }
 }
 
@@ -358,8 +370,31 @@ fn describe_plan(plan: &RecoveryPlan) -> Value {
         "suspect_keys": plan.suspect_keys,
         "keys_without_sectors": plan.keys_without_sectors,
         "held_keys": plan.held_keys,
+        "dropped": plan.dropped,
         "lost_keys": Vec::from_iter(plan.list_key_losses()),
     })
+}
+
+/// Returns whole lines, or nothing if the entries hold no binding and no change.
+fn format_dropped_entries(dropped: &DroppedEntries) -> String {
+    let DroppedEntries { entry_count, binding_count, changes, restrictions, .. } = dropped;
+    if *binding_count == 0 && changes.is_empty() {
+        return String::new();
+    }
+    let mut text = format!(
+        "The log's last entries are dropped, because nothing shows their commit: {entry_count} in all, \
+         with {binding_count} bindings, whose requests get new leaves when retried.\n"
+    );
+    for (title, descriptions) in [
+        ("These changes are dropped; repeat those that you still need", changes),
+        ("The restore makes these changes in their place", restrictions),
+    ] {
+        if !descriptions.is_empty() {
+            text += &format!("{title}:\n");
+            text.extend(descriptions.iter().map(|it| format!("  {}\n", it.escape_debug())));
+        }
+    }
+    text
 }
 
 /// Returns whole lines.
@@ -383,6 +418,7 @@ pub fn format_plan(plan: &RecoveryPlan) -> String {
         plan.chosen_slot,
         format_time(plan.last_entry_time_ms),
     );
+    text += &format_dropped_entries(&plan.dropped.0);
     if let generation @ 1.. = plan.epoch.get_generation() {
         text += &format!("The ledger goes on in generation {generation}.\n");
     }
@@ -395,7 +431,9 @@ pub fn format_plan(plan: &RecoveryPlan) -> String {
     };
     for name in plan.list_key_losses() {
         let cause = if plan.missing_keys.0.contains(name) {
-            "the stores know it, but this data lacks it; a later backup may have it"
+            "the stores or a receipt list it, but this data lacks it; a later backup may have it"
+        } else if plan.dropped.0.key_names.contains(name) {
+            "only a dropped entry creates it; a later backup may have it"
         } else if plan.keys_without_sectors.0.contains(name) {
             "this data is from before it had leaves for later generations; a later backup may have them"
         } else {

@@ -65,6 +65,27 @@ fn restore_names_each_key_that_the_data_lacks() {
 }
 
 #[test]
+fn generation_names_a_key_that_only_a_receipt_lists() {
+    let directory = tempfile::tempdir().unwrap();
+    let recorded = RecordedCluster::start_with_directories(directory.path());
+    let lose_stores = || {
+        recorded.fixture.cluster.list_nodes().for_each(Node::kill);
+        recorded.run_shell(&format!("rm '{}'/*/*", directory.path().display()));
+    };
+    recorded.copy_all_data("old");
+    recorded.run_shell("leafsign key create newer --params h10w4");
+    lose_stores();
+    recorded.fixture.cluster.list_nodes().for_each(Node::start);
+    recorded.run_shell(&format_generation_command(1));
+    lose_stores();
+    recorded.restore_all_nodes("old");
+    recorded.assert_failure(&format_generation_command(2), "--accept-key-loss newer");
+    let output =
+        recorded.run_shell(&format!("{} --accept-key-loss newer", format_generation_command(2)));
+    assert!(output.contains("Key newer can never sign again"), "{output}");
+}
+
+#[test]
 fn two_emptied_stores_cost_a_generation_and_no_binding() {
     let directory = tempfile::tempdir().unwrap();
     let mut recorded = RecordedCluster::start_with_directories(directory.path());

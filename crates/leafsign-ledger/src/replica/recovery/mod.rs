@@ -28,6 +28,9 @@ mod planner;
 mod record_search;
 mod report;
 mod restore;
+mod restrictions;
+#[cfg(test)]
+mod restrictions_tests;
 mod store_checks;
 mod survey;
 

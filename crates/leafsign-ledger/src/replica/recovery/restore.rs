@@ -10,6 +10,7 @@ use leafsign_protocol::{Appended, LogPosition, Slot, TokenHash, is_mutant};
 use super::lost_history::{create_missing_seal, find_lost_mark};
 use super::missing_keys::{create_freeze, format_missing_keys, list_seed_sharing_keys};
 use super::plan::{Draft, Plan, PlanInput, RecoveryError, SECTORS_VERSION};
+use super::restrictions::list_restrictions;
 use crate::replica::seal_cause::SealCause;
 use crate::reservations::{
     MembershipRevision, RecordedKey, StoreCommandState, StoreMembership, StoreRecord,
@@ -158,6 +159,10 @@ pub fn plan_restore(
     let is_missing = |key: &&RecordedKey| !state.absent_ceilings.contains_key(&key.id);
     let missing_keys = Vec::from_iter(absent_keys.iter().copied().filter(is_missing).cloned());
     let frozen_keys = list_seed_sharing_keys(state, &missing_keys);
+    let mut changes = list_restrictions(state, &limits.record, &input.kept.dropped_changes);
+    let dropped =
+        input.kept.describe_dropped_entries(&changes, |id| limits.record.find_key(id).is_some());
+    changes.extend(frozen_keys.iter().map(|key_index| create_freeze(state, *key_index)));
 
     let (lost_mark, voids_bindings) = (find_lost_mark(input), !state.header.has_heads());
     let cause = EpochCause::Restored(Restore {
@@ -183,7 +188,7 @@ pub fn plan_restore(
         bounds: skips.iter().map(|skip| skip.bound).collect(),
         absent_ceilings: absent_keys.iter().map(|key| (key.id, key.ceiling)).collect(),
         seal: create_missing_seal(input),
-        decisions: list_later_decisions(input, &limits, request, certificate, &frozen_keys),
+        decisions: list_later_decisions(input, &limits, request, certificate, changes),
         creates_records: limits.starts_generation,
         needs_all_stores: false,
         membership: limits.membership,
@@ -208,6 +213,7 @@ pub fn plan_restore(
                 .collect(),
         ),
         voids_bindings,
+        dropped: Appended(dropped),
         losses: list_losses(&skips, epoch.get_generation()),
         missing_keys: Appended(format_missing_keys(state, &missing_keys)),
         frozen_keys: list_names(&frozen_keys),
@@ -254,7 +260,7 @@ fn list_later_decisions(
     limits: &LeafLimits,
     request: &RestoreRequest,
     certificate: &OperatorId,
-    frozen_keys: &[KeyIndex],
+    changes: Vec<Change>,
 ) -> Vec<Decision> {
     let state = &input.kept.state;
     let commands =
@@ -266,9 +272,7 @@ fn list_later_decisions(
     if let Some(token_hash) = request.new_admin_token_hash {
         decisions.extend(bind_admin_token(token_hash, certificate.clone()));
     }
-    let freezes = frozen_keys.iter().map(|key_index| create_freeze(state, *key_index));
-    let changes = input.kept.protective_changes.iter().cloned().chain(freezes);
-    decisions.extend(changes.map(|change| Decision::Change(Box::new(change))));
+    decisions.extend(changes.into_iter().map(|change| Decision::Change(Box::new(change))));
     decisions
 }
 

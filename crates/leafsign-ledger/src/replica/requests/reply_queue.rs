@@ -1,5 +1,6 @@
-//! Holds the reply to a decision of this replica until a peer has checked that decision too, because
-//! its own check can repeat a fault in its memory (D1).
+//! Holds each reply until a disk shows its commit (H13). It holds the reply to a decision of
+//! this replica until a peer has checked that decision too, because its own check can repeat a fault in
+//! its memory (D1).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -39,6 +40,10 @@ pub enum Recipient {
 impl ReplyQueue {
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
+    }
+
+    pub fn find_last_mark(&self) -> Option<Mark> {
+        self.waiting.back().map(|reply| reply.mark)
     }
 
     pub fn push_reply(&mut self, reply: WaitingReply) {
@@ -81,10 +86,17 @@ impl ReplyQueue {
         self.unchecked_index
     }
 
-    /// Removes the oldest reply, unless it needs a peer's check of an entry after `checked_index`.
-    pub fn pop_reply(&mut self, checked_index: Option<u64>) -> Option<WaitingReply> {
+    /// Removes the oldest reply, unless it needs a peer's check of an entry after `checked_index`,
+    /// or the disks show only commits up to a `saved_index` before its own.
+    pub fn pop_reply(
+        &mut self,
+        checked_index: Option<u64>,
+        saved_index: Option<u64>,
+    ) -> Option<WaitingReply> {
         self.waiting.pop_front_if(|reply| {
-            reply.unchecked_index <= checked_index || is_mutant!(SkipsPeerCheck)
+            (reply.unchecked_index <= checked_index || is_mutant!(SkipsPeerCheck))
+                && (Some(reply.mark.position.index) <= saved_index
+                    || is_mutant!(RepliesBeforeCommitIsSaved))
         })
     }
 
@@ -118,7 +130,7 @@ mod tests {
     }
 
     fn pop_indexes(queue: &mut ReplyQueue, checked_index: u64) -> Vec<u64> {
-        std::iter::from_fn(|| queue.pop_reply(Some(checked_index)))
+        std::iter::from_fn(|| queue.pop_reply(Some(checked_index), Some(u64::MAX)))
             .map(|reply| reply.mark.position.index)
             .collect()
     }
@@ -129,6 +141,14 @@ mod tests {
         let mut queue = ReplyQueue::default();
         push_reply(&mut queue, 2, false);
         push_reply(&mut queue, 1, false);
+    }
+
+    #[test]
+    fn releases_a_reply_only_once_its_commit_is_saved() {
+        let mut queue = ReplyQueue::default();
+        push_reply(&mut queue, 2, false);
+        let results = [None, Some(1), Some(2)].map(|index| queue.pop_reply(None, index).is_some());
+        assert_eq!(results, [false, false, true]);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 //! Each call that updates a team sets another leaf quota. So the log shows which call an entry comes
 //! from, without the operation IDs that are under test.
 
-use leafsign_ledger::state::{AdminEvent, TeamChange};
+use leafsign_ledger::state::{AdminEvent, Decision, TeamChange};
 use leafsign_protocol::admin::{AdminReply, AdminRequest, TeamStatus};
 use leafsign_protocol::{Epoch, ErrorCode, Mark};
 
@@ -18,6 +18,8 @@ pub(super) struct Update {
     last_restore: Option<Epoch>,
     /// The committed entries that apply it, each in another history.
     marks: Vec<Mark>,
+    /// The restores that have dropped its entry, and have repeated its lower quota (H6).
+    repeating_marks: Vec<Mark>,
     /// The time and the entry of each reply that confirms it.
     confirmations: Vec<(u64, Mark)>,
     /// The latest commit at each refusal that must be final.
@@ -48,6 +50,12 @@ impl Checker {
         else {
             return Ok(());
         };
+        let decisions = &self.history.get_entry(mark).decisions;
+        if decisions.iter().any(|decision| matches!(decision, Decision::StartEpoch(_))) {
+            self.count_event("repeated_updates");
+            self.get_update(quota).repeating_marks.push(mark);
+            return Ok(());
+        }
         ensure(self.find_update(quota, mark).is_none(), Property::Linearizability, || {
             format!("the update to quota {quota} was applied again at {}", mark.position)
         })?;
@@ -127,7 +135,7 @@ impl Checker {
         let (mut latest, mut conflicts) = (None, Vec::new());
         for (&quota, update) in self.updates.iter().filter(|(_, it)| it.team == status.name) {
             let applied = self.find_update(quota, mark);
-            latest = latest.max(applied.map(|applied| applied.position.index));
+            latest = latest.max(self.find_last_effect_index(quota, mark));
             let missing = update.confirmations.iter().filter(|&&(time_ms, confirmation)| {
                 applied.is_none()
                     && time_ms < started_at_ms
@@ -139,8 +147,8 @@ impl Checker {
             let description = format!("{status:?} lacks the confirmed update to quota {quota}");
             return Err(Violation { property: Property::Linearizability, description });
         }
-        let shown = status.leaf_quota.and_then(|quota| self.find_update(quota, mark));
-        ensure(shown.map(|mark| mark.position.index) == latest, Property::Linearizability, || {
+        let shown = status.leaf_quota.and_then(|quota| self.find_last_effect_index(quota, mark));
+        ensure(shown == latest, Property::Linearizability, || {
             format!("{status:?} lacks the update of entry {latest:?}")
         })
     }
@@ -149,6 +157,14 @@ impl Checker {
     fn find_update(&self, quota: u64, last: Mark) -> Option<Mark> {
         let mut marks = self.updates.get(&quota)?.marks.iter().copied();
         marks.find(|mark| self.history.is_ancestor(*mark, last))
+    }
+
+    /// Like [`Self::find_update`], but a restore's repetition counts too.
+    fn find_last_effect_index(&self, quota: u64, last: Mark) -> Option<u64> {
+        let Update { marks, repeating_marks, .. } = self.updates.get(&quota)?;
+        let marks =
+            marks.iter().chain(repeating_marks).filter(|it| self.history.is_ancestor(**it, last));
+        marks.map(|mark| mark.position.index).max()
     }
 
     fn get_update(&mut self, quota: u64) -> &mut Update {

@@ -230,6 +230,7 @@ impl BackupJob<'_> {
         let (damage, scrub_position) = self.scrub_backup().await?;
         let audit_head = source.wait_for_acceptance().await.map_err(BackupError::Transient)?;
         let checkpoint = source.fetch_checkpoint(base).await.map_err(BackupError::Transient)?;
+        check_checkpoint(&checkpoint, base).context(source.slot).map_err(BackupError::Transient)?;
         if let Some(base) = base.filter(|_| !checkpoint.contains_base) {
             return Err(BackupError::Fatal(anyhow!(
                 "the backup {} ends at {}, which this ledger's history lacks: it is from another \
@@ -560,6 +561,13 @@ async fn wait_for_change(path: &Path, known_bytes: &Option<Vec<u8>>) -> Option<V
     }
 }
 
+pub(super) async fn fetch_checkpoint(
+    operator: &Operator,
+    slot: Slot,
+) -> anyhow::Result<Checkpoint> {
+    ReplicaSource { operator, slot }.fetch_checkpoint(None).await
+}
+
 impl ReplicaSource<'_> {
     /// Waits until the stores have accepted every entry that a replica has applied, normally a
     /// second. A restore voids later bindings, so the backup then keeps every earlier signature.
@@ -580,17 +588,13 @@ impl ReplicaSource<'_> {
     }
 
     async fn fetch_checkpoint(&self, base: Option<Mark>) -> anyhow::Result<Checkpoint> {
-        let slot = self.slot;
         let request = OperatorRequest::GetCheckpoint { base };
-        let checkpoint = match self.operator.call_replica(slot, request).await? {
+        match self.operator.call_replica(self.slot, request).await? {
             OperatorReply::PartialCheckpoint(partial) => {
-                check_checkpoint(&partial.checkpoint, base).context(slot)?;
-                return complete_checkpoint(self, partial).await.context(slot);
+                complete_checkpoint(self, partial).await.context(self.slot)
             }
-            reply => expect_reply!(reply, Checkpoint)?,
-        };
-        check_checkpoint(&checkpoint, base).context(slot)?;
-        Ok(checkpoint)
+            reply => expect_reply!(reply, Checkpoint),
+        }
     }
 
     /// Warns and returns `None` unless the replica supplies the hashes that the ledger has logged.

@@ -1,13 +1,18 @@
 //! A restore's receipt, and `leafsign cluster receipt`.
 //!
-//! A receipt notes a generation that was used, and outlives the nodes and stores that show it.
+//! A receipt notes a generation that was used, and the ledger's keys at that time. It outlives the nodes
+//! and stores that show both.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use leafsign_ledger::state::{CLUSTER_VERSION, LedgerState};
 use leafsign_protocol::Epoch;
+use leafsign_protocol::operator::RecoveryPlan;
 use serde::{Deserialize, Serialize};
 
+use super::backup::fetch_checkpoint;
 use crate::GlobalOptions;
 use crate::files::{PUBLIC_MODE, create_file};
 use crate::operator::OperatorOptions;
@@ -16,7 +21,7 @@ use crate::output::{is_standard_output, print_result};
 /// The receipts of version 1 are all of generation 0.
 const RECEIPT_VERSION: u32 = 2;
 
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
 pub struct Receipt {
     version: u32,
     pub generation: u8,
@@ -24,6 +29,9 @@ pub struct Receipt {
     origin: Epoch,
     /// The epoch that the restore started.
     epoch: Epoch,
+    /// Sorted. Release 0.5.0 wrote none.
+    #[serde(default)]
+    key_names: Vec<String>,
 }
 
 #[derive(clap::Args)]
@@ -44,7 +52,10 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     let epoch = status.last_restore.context("this ledger has never been restored")?;
     let generation =
         status.generation.0.with_context(|| format!("{slot} runs an earlier release"))?;
-    let receipt = Receipt::new(generation.origin, epoch);
+    let checkpoint = fetch_checkpoint(&operator, slot).await?;
+    let state = LedgerState::decode(&checkpoint.state, CLUSTER_VERSION)?;
+    let key_names = state.keys.iter().map(|key| key.identity.name.to_string());
+    let receipt = Receipt::new(generation.origin, epoch, key_names);
     let text = match args.output.as_deref().filter(|path| !is_standard_output(path)) {
         Some(path) => {
             receipt.save(path)?;
@@ -57,13 +68,29 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
 }
 
 impl Receipt {
-    pub fn new(origin: Epoch, epoch: Epoch) -> Self {
-        Self { version: RECEIPT_VERSION, generation: epoch.get_generation(), origin, epoch }
+    pub fn new(origin: Epoch, epoch: Epoch, key_names: impl Iterator<Item = String>) -> Self {
+        let key_names = Vec::from_iter(BTreeSet::from_iter(key_names));
+        Self {
+            version: RECEIPT_VERSION,
+            generation: epoch.get_generation(),
+            origin,
+            epoch,
+            key_names,
+        }
     }
 
-    /// Writes it durably. An existing file is accepted only if it is the same receipt.
+    /// Adds the keys that only this receipt lists to the missing keys of a new generation's `plan`.
+    pub fn add_missing_keys(&self, plan: &mut RecoveryPlan) {
+        let kept_names = plan.losses.iter().map(|loss| &loss.name);
+        let known_names = BTreeSet::from_iter(kept_names.chain(plan.list_key_losses()));
+        let names = self.key_names.iter().filter(|name| !known_names.contains(name));
+        let names = Vec::from_iter(names.cloned());
+        plan.missing_keys.0.extend(names);
+    }
+
+    /// Writes it durably. An existing file is accepted only if it is a receipt of the same restore.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
-        if Self::load(path) == Some(*self) {
+        if Self::load(path).is_some_and(|it| (it.origin, it.epoch) == (self.origin, self.epoch)) {
             return Ok(());
         }
         create_file(path, &(serde_json::to_string_pretty(self)? + "\n"), PUBLIC_MODE)

@@ -12,7 +12,8 @@ fn keeps_required_approvals_and_the_votes_for_messages() {
     let _dev = fixture.start_dev("--nothing-lost", "ready");
     fixture.check_replicas_agree();
     wait_for_current_version(&fixture);
-    fixture.run_shell("for name in approved approved-in-log pending; do printf $name > $name; done");
+    fixture
+        .run_shell("for name in approved approved-in-log pending; do printf $name > $name; done");
 
     fixture.run("sign --key unused approved approved-in-log");
     let error = fixture.run_failing("sign --key unused pending");
