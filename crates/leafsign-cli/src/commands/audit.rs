@@ -2,6 +2,7 @@
 
 mod cursor;
 mod tail;
+mod tail_output;
 
 use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};

@@ -1,7 +1,7 @@
 use std::fs::{File, Permissions};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::Path;
+use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
 
@@ -13,6 +13,44 @@ pub fn clone_standard_input() -> std::io::Result<File> {
 
 pub fn clone_standard_output() -> std::io::Result<File> {
     Ok(std::io::stdout().as_fd().try_clone_to_owned()?.into())
+}
+
+/// Returns the path at which `file` was opened, or to which it was renamed.
+#[cfg(target_os = "linux")]
+pub fn find_file_path(file: &File) -> Option<PathBuf> {
+    std::fs::read_link(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(file))).ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn find_file_path(_file: &File) -> Option<PathBuf> {
+    None
+}
+
+pub fn is_file_at(file: &File, path: &Path) -> bool {
+    let [own_id, id] =
+        [file.metadata(), path.metadata()].map(|it| it.ok().map(|it| (it.dev(), it.ino())));
+    own_id.is_some() && own_id == id
+}
+
+pub fn is_unlinked(file: &File) -> std::io::Result<bool> {
+    Ok(file.metadata()?.nlink() == 0)
+}
+
+/// Fails if the reader closes the pipe `file` with unread bytes. Returns at once for any other file.
+pub fn wait_until_pipe_is_empty(file: &File) -> std::io::Result<()> {
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
+    const INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
+    let (is_pipe, mut is_closed) = (file.metadata()?.file_type().is_fifo(), false);
+    while is_pipe && rustix::io::ioctl_fionread(file)? > 0 {
+        if is_closed {
+            return Err(std::io::Error::other(
+                "the reader has closed the pipe before its last records",
+            ));
+        }
+        // No event reports an empty pipe, and that of a closed one needs no flag.
+        is_closed = poll(&mut [PollFd::new(file, PollFlags::empty())], Some(&INTERVAL)) == Ok(1);
+    }
+    Ok(())
 }
 
 /// Does not open `path`.

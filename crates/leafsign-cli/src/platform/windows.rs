@@ -1,6 +1,6 @@
 use std::fs::File;
 use std::os::windows::io::AsHandle;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
 
@@ -12,6 +12,25 @@ pub fn clone_standard_input() -> std::io::Result<File> {
 
 pub fn clone_standard_output() -> std::io::Result<File> {
     Ok(std::io::stdout().as_handle().try_clone_to_owned()?.into())
+}
+
+/// The standard library reveals neither the path nor the identity of a handle.
+pub fn find_file_path(_file: &File) -> Option<PathBuf> {
+    None
+}
+
+pub fn is_file_at(_file: &File, _path: &Path) -> bool {
+    false
+}
+
+/// A shell opens its output so that no process can delete it.
+pub fn is_unlinked(_file: &File) -> std::io::Result<bool> {
+    Ok(false)
+}
+
+/// The standard library cannot count the unread bytes of a pipe.
+pub fn wait_until_pipe_is_empty(_file: &File) -> std::io::Result<()> {
+    Ok(())
 }
 
 /// Windows shows whether a device or a pipe is writable only when it is opened.

@@ -121,3 +121,40 @@ fn stream_and_exports_stop_at_a_restore_that_lost_their_records() {
     let output = fixture.run_shell("leafsign audit tail --cursor-file early.cursor");
     assert_eq!(Vec::from_iter(output.lines()), records[kept.len() - 52..]);
 }
+
+#[test]
+fn stream_ends_a_partial_line_before_it_repeats_that_record() {
+    let recorded = RecordedCluster::start();
+    let fixture = &recorded.fixture;
+    let mut expected = export_records(fixture);
+    expected.insert(0, expected[0][..20].to_owned());
+    std::fs::write(fixture.get_path("tail.jsonl"), &expected[0]).unwrap();
+    fixture.run_shell(&format!("{TAIL} >> tail.jsonl; {TAIL} >> tail.jsonl"));
+    assert_eq!(read_lines(fixture, "tail.jsonl"), expected);
+}
+
+#[test]
+fn stream_saves_no_cursor_for_a_renamed_or_deleted_file() {
+    let recorded = RecordedCluster::start();
+    let fixture = &recorded.fixture;
+    for (index, rotation) in ["mv tail.jsonl rotated", "rm tail.jsonl"].into_iter().enumerate() {
+        let follower = start_follower(fixture);
+        wait_for_all_records(fixture);
+        fixture.run_shell(&format!("{rotation}; leafsign team create team-{index}"));
+        assert_eq!(follower.wait_for_exit().code(), Some(1));
+        assert!(follower.read_log().contains("renamed or deleted"), "{}", follower.read_log());
+        let repeated = fixture.run_shell(&format!("{TAIL}; rm tail.cursor"));
+        assert!(repeated.contains(&format!("team-{index}")), "{repeated}");
+    }
+}
+
+#[test]
+fn stream_saves_no_cursor_for_records_that_are_still_in_a_pipe() {
+    let recorded = RecordedCluster::start();
+    let fixture = &recorded.fixture;
+    let count = export_records(fixture).len();
+    fixture.run_shell(&format!("{TAIL} > /dev/null; leafsign team create unread"));
+    fixture.run_shell(&format!("{{ {TAIL} || true; }} | dd bs=1 count=1 of=/dev/null"));
+    let repeated = fixture.run_shell(TAIL);
+    assert_eq!(Vec::from_iter(repeated.lines()), export_records(fixture)[count..]);
+}

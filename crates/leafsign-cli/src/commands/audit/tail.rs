@@ -1,9 +1,8 @@
 //! `leafsign audit tail`: prints the records after a saved cursor.
 //!
-//! The cursor is saved after the records before it are written, so a crash can repeat records, and never
+//! The cursor is saved after the records before it are delivered, so a crash can repeat records, and never
 //! skips one.
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -18,19 +17,17 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::task::spawn_blocking;
 
 use super::cursor::{AuditCursor, CursorFile, LogEnd, RestoreOptions};
+use super::tail_output::TailOutput;
 use crate::GlobalOptions;
 use crate::audit_log::format_page_lines;
 use crate::audit_search::PagePipeline;
 use crate::connection::{find_error_code, load_client_config, run_on_runtime};
 use crate::login::ClientSource;
-use crate::output::{StandardOutput, reserve_standard_output};
-use crate::platform::clone_standard_output;
+use crate::output::reserve_standard_output;
 
 /// Each poll is an entry of the ledger's log.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// A write of up to this length to a pipe is atomic, so a killed process leaves only whole lines.
-const MAX_WRITE_LEN: usize = 4096;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -50,6 +47,7 @@ pub struct Args {
 struct Tail {
     args: Args,
     file: Arc<CursorFile>,
+    output: Arc<TailOutput>,
     /// As in the file.
     cursor: Option<AuditCursor>,
     /// Whether the next request must check the cursor against the ledger's history first.
@@ -67,7 +65,8 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
         signal_hook::flag::register_conditional_default(signal, is_stopping.clone())?;
         signal_hook::flag::register(signal, is_stopping.clone())?;
     }
-    let mut tail = Tail { args, file: file.into(), cursor, needs_check: true, is_stopping };
+    let output = TailOutput::open().context("cannot write to standard output")?.into();
+    let mut tail = Tail { args, file: file.into(), output, cursor, needs_check: true, is_stopping };
     run_on_runtime(async {
         let mut is_waiting = false;
         loop {
@@ -161,9 +160,9 @@ impl Tail {
     /// Runs on another thread, so that this one goes on fetching.
     async fn write_and_save(&mut self, lines: Vec<u8>, cursor: AuditCursor) -> anyhow::Result<()> {
         if self.cursor.as_ref() != Some(&cursor) {
-            let file = self.file.clone();
+            let (file, output) = (self.file.clone(), self.output.clone());
             let write = move || {
-                write_lines(&lines).context("cannot write to standard output")?;
+                output.deliver_lines(&lines).context("cannot write to standard output")?;
                 file.save_cursor(&cursor).map(|()| cursor)
             };
             self.cursor = Some(spawn_blocking(write).await??);
@@ -183,24 +182,6 @@ impl Tail {
             output = future => Some(output),
         }
     }
-}
-
-/// Also syncs a regular file, which could otherwise lose records that the saved cursor has passed.
-fn write_lines(mut lines: &[u8]) -> std::io::Result<()> {
-    let is_newline = |byte: &u8| *byte == b'\n';
-    while !lines.is_empty() {
-        let start = &lines[..lines.len().min(MAX_WRITE_LEN)];
-        let last_index =
-            start.iter().rposition(is_newline).or_else(|| lines.iter().position(is_newline));
-        let chunk = lines.split_off(..=last_index.expect("each line ends in a newline"));
-        StandardOutput.write_all(chunk.expect("the index is within `lines`"))?;
-    }
-    StandardOutput.flush()?;
-    let output = clone_standard_output()?;
-    if output.metadata().is_ok_and(|metadata| metadata.is_file()) {
-        output.sync_data()?;
-    }
-    Ok(())
 }
 
 fn is_temporary(error: &anyhow::Error) -> bool {
