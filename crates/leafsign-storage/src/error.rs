@@ -39,6 +39,11 @@ impl StorageError {
         matches!(self, Self::Io { operation: "read", cause, .. } if cause.raw_os_error() == Some(EIO))
     }
 
+    /// Returns the error of an object that a working server cannot read.
+    pub fn from_unreadable(file: &str) -> Self {
+        Self::from_io("read", file, io::Error::from_raw_os_error(EIO))
+    }
+
     pub(super) fn from_io(operation: &'static str, file: impl ToString, cause: io::Error) -> Self {
         Self::Io { operation, file: file.to_string(), cause }
     }

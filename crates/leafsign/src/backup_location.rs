@@ -20,6 +20,11 @@ use tokio::sync::SetOnce;
 use crate::UsageError;
 use crate::time::format_time;
 
+/// Sorts after a backup's many pieces, and before its checkpoints and manifests.
+const PROBE_LISTING_START: &str = "b";
+/// The other objects that are read after a failed read, since they can be damaged too.
+const MAX_PROBE_COUNT: usize = 3;
+
 #[derive(Clone)]
 pub enum BackupLocation {
     Directory(PathBuf),
@@ -185,6 +190,24 @@ impl BucketStore {
         });
         result.map_err(|cause| StorageError::Io { operation, file: name.to_owned(), cause })
     }
+
+    fn request_object(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Vec<u8>>> {
+        let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
+        self.run_request("read", name, async {
+            match self.client.get_opts(&self.prefix.clone().join(name), options).await {
+                Err(error) if is_object_absent(&error) => Ok(None),
+                response => Ok(Some(response?.bytes().await?.into())),
+            }
+        })
+    }
+
+    /// Tells the damage of the object `name` from an outage of the bucket.
+    fn can_read_other_object(&self, name: &str) -> bool {
+        let mut names = self.list_objects(PROBE_LISTING_START).unwrap_or_default();
+        names.retain(|other| other != name);
+        let mut probes = names.iter().rev().take(MAX_PROBE_COUNT);
+        probes.any(|other| matches!(self.request_object(other, None), Ok(Some(_))))
+    }
 }
 
 impl BackupStore for BucketStore {
@@ -205,12 +228,17 @@ impl BackupStore for BucketStore {
     }
 
     fn read_object(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Vec<u8>>> {
-        let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
-        self.run_request("read", name, async {
-            match self.client.get_opts(&self.prefix.clone().join(name), options).await {
-                Err(error) if is_object_absent(&error) => Ok(None),
-                response => Ok(Some(response?.bytes().await?.into())),
+        let result = self.request_object(name, range.clone());
+        if result.is_ok() || !self.can_read_other_object(name) {
+            return result;
+        }
+        // An outage can have ended before the other read, or begun after it.
+        self.request_object(name, range).map_err(|error| match self.can_read_other_object(name) {
+            true => {
+                eprintln!("warning: the bucket serves other objects, but not this one: {error}");
+                StorageError::from_unreadable(name)
             }
+            false => error,
         })
     }
 

@@ -40,6 +40,8 @@ pub struct RestorePoint {
     pub(super) prefix_comparison: Appended<Option<PrefixComparison>>,
     /// Their pieces cover the start of the archive, in order.
     pub(super) pages: Appended<Vec<Page>>,
+    /// The `--keep-days` of its run. Release 0.5.0 recorded none.
+    pub(super) retained_day_count: Appended<Option<u32>>,
 }
 
 /// The comparison of the unanchored prefix with its logged hashes. Only a new anchor needs another.

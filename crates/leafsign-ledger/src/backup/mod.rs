@@ -20,6 +20,7 @@ mod scrub;
 mod store;
 #[cfg(test)]
 mod tests;
+mod unfinished_copy;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -43,6 +44,7 @@ pub use self::prefix::LoggedPrefix;
 pub use self::restore::Verification;
 pub use self::scrub::{Damage, ScrubPass};
 pub use self::store::{BackupStore, DirectoryStore};
+pub use self::unfinished_copy::UnfinishedCopy;
 use crate::ReplicaError;
 use crate::disk::has_version_5;
 use crate::state::AcceptedLosses;
@@ -74,6 +76,10 @@ pub struct Backup {
     /// The archive of the next restore point: `pieces`, then `buffer`.
     pieces: Vec<Piece>,
     buffer: Vec<u8>,
+    /// The checkpoint whose records follow those of the latest restore point.
+    copied_mark: Option<Mark>,
+    /// The count of days that the next restore point records; see [`Self::set_retention`].
+    retained_day_count: Option<u32>,
     placeholder_ranges: Vec<Range<u64>>,
     prefix_comparison: Option<PrefixComparison>,
     /// What the appends have found in the pieces that they read.
@@ -117,6 +123,8 @@ impl Backup {
             unreadable_manifest_name: None,
             pieces: Vec::new(),
             buffer: Vec::new(),
+            copied_mark: None,
+            retained_day_count: None,
             placeholder_ranges: Vec::new(),
             prefix_comparison: None,
             damage: Damage::default(),
@@ -181,7 +189,7 @@ impl Backup {
 
     /// Fails unless the store is empty, or holds a backup that a new restore point can continue.
     pub fn check_writable(&self) -> Result<()> {
-        if self.get_base().is_some() {
+        if self.list_restore_points().next().is_some() {
             return Ok(());
         }
         // An interrupted first backup leaves pieces, and at most the first checkpoint.
@@ -213,7 +221,8 @@ impl Backup {
 
     /// Returns the mark that the next checkpoint's history must contain.
     pub fn get_base(&self) -> Option<Mark> {
-        self.list_restore_points().next_back().map(|restore_point| restore_point.mark)
+        let latest = self.list_restore_points().next_back();
+        self.copied_mark.or(latest.map(|restore_point| restore_point.mark))
     }
 
     /// Returns the offset at which `append_archive` continues.
@@ -227,6 +236,10 @@ impl Backup {
         let offset = self.get_archive_len();
         add_placeholder_ranges(&mut self.placeholder_ranges, records, offset);
         self.buffer.extend_from_slice(records);
+        self.write_whole_segments()
+    }
+
+    fn write_whole_segments(&mut self) -> Result<()> {
         while let free_len = self.segment_len - self.get_pieces_len() % self.segment_len
             && self.buffer.len() as u64 >= free_len
         {
@@ -272,13 +285,27 @@ impl Backup {
             placeholder_ranges: Appended(self.list_placeholder_ranges()),
             prefix_comparison: Appended(self.prefix_comparison.clone()),
             pages: Appended(pages),
+            retained_day_count: Appended(self.retained_day_count),
         };
         self.write_object(restore_point.get_checkpoint_name(), bytes)?;
         // Last: the manifest commits the restore point.
         let (name, bytes) = restore_point.encode_manifest();
         self.write_object(name.clone(), bytes)?;
         self.restore_points.insert(name, restore_point);
+        self.copied_mark = None;
         Ok(number)
+    }
+
+    /// Returns for how many days to keep one restore point per day once that of `time_ms` is added, which
+    /// records that count. Without a `day_count`, the backup keeps its present one.
+    pub fn set_retention(&mut self, day_count: Option<u32>, time_ms: u64) -> u32 {
+        let recorded =
+            self.restore_points.values().next_back().and_then(|it| it.retained_day_count.0);
+        let times_ms = Vec::from_iter(self.restore_points.values().map(|it| it.wall_time_ms));
+        let day_count = day_count
+            .or(recorded)
+            .unwrap_or_else(|| retention::infer_day_count(&times_ms, time_ms));
+        *self.retained_day_count.insert(day_count)
     }
 
     /// Removes the restore points that are no longer kept, with one per day for `day_count` days,
@@ -341,7 +368,9 @@ impl Backup {
 
     /// A repair can add a piece below `listed_offset` to `names`, so this leaves those out.
     fn list_unneeded_names(&self) -> Vec<String> {
-        let needed_names = self.list_needed_names(self.listed_offset);
+        let mut needed_names = self.list_needed_names(self.listed_offset);
+        let next_pieces = &self.pieces[self.locate_pieces(&(self.listed_offset..u64::MAX))];
+        needed_names.extend(next_pieces.iter().map(Piece::get_name));
         let names = self.names.range(format_listing_start(self.listed_offset)..);
         names.filter(|name| !needed_names.contains(*name)).cloned().collect()
     }
@@ -370,6 +399,7 @@ impl Backup {
             placeholder_ranges: Default::default(),
             prefix_comparison: Default::default(),
             pages: Default::default(),
+            retained_day_count: Default::default(),
         }))
     }
 

@@ -78,6 +78,7 @@ impl Backup {
             placeholder_ranges: Default::default(),
             prefix_comparison: Default::default(),
             pages: Default::default(),
+            retained_day_count: Default::default(),
         }))
     }
 

@@ -275,11 +275,13 @@ impl Backup {
         mut consume: impl FnMut(&[u8], u64) -> Result<(), StorageError>,
     ) -> Result<()> {
         let (mut buffer, mut offset) = (Vec::new(), 0);
+        let mut last_pieces = self.read_last_segment(restore_point)?;
         let mut pieces = self.list_pieces_after(restore_point, 0);
         while let start = offset + buffer.len() as u64
             && start < restore_point.archive_len
         {
             let bytes = match pieces.next() {
+                Some(piece) if let Some(bytes) = last_pieces.remove(piece) => bytes,
                 Some(piece) => self.read_object(&piece.get_name())?,
                 None => self.read_version_1_bytes(start, restore_point.archive_len)?,
             };
@@ -293,6 +295,15 @@ impl Backup {
         parse_records_at(&buffer, offset)
             .find_map(Result::err)
             .map_or(Ok(()), |error| Err(error.into()))
+    }
+
+    /// Reads the pieces of the incomplete last segment. A live backup merges them, and removes them after
+    /// minutes, whereas the other pieces outlive every restore point.
+    fn read_last_segment(&self, restore_point: &RestorePoint) -> Result<BTreeMap<Piece, Vec<u8>>> {
+        let offset = restore_point.archive_len - restore_point.archive_len % self.segment_len;
+        let pieces = self.list_pieces_after(restore_point, offset);
+        let pieces = pieces.filter(|piece| piece.get_range().start >= offset);
+        pieces.map(|piece| Ok((*piece, self.read_object(&piece.get_name())?))).collect()
     }
 
     fn read_version_1_bytes(&self, start: u64, archive_len: u64) -> Result<Vec<u8>> {

@@ -9,6 +9,17 @@ const MINUTE_MS: u64 = 60_000;
 const HOUR_MS: u64 = 60 * MINUTE_MS;
 const DAY_MS: u64 = 24 * HOUR_MS;
 const MIN_RESTORE_POINT_COUNT: usize = 3;
+const DEFAULT_DAY_COUNT: u32 = 30;
+
+/// Returns the count of days for a backup that has recorded none. If it has kept more than the default
+/// would, the count covers all of `times_ms` at `next_time_ms`.
+pub fn infer_day_count(times_ms: &[u64], next_time_ms: u64) -> u32 {
+    if !select_restore_points(times_ms, DEFAULT_DAY_COUNT).contains(&false) {
+        return DEFAULT_DAY_COUNT;
+    }
+    let day_count = next_time_ms.saturating_sub(times_ms[0]).div_ceil(DAY_MS);
+    u32::try_from(day_count).unwrap_or(u32::MAX).max(DEFAULT_DAY_COUNT)
+}
 
 /// Returns whether to keep each restore point, given their wall times, oldest first.
 pub fn select_restore_points(times_ms: &[u64], day_count: u32) -> Vec<bool> {

@@ -1,5 +1,6 @@
 mod damaged_pieces;
 mod index;
+mod long_runs;
 mod pages;
 
 use fastrand::Rng;

@@ -36,6 +36,8 @@ pub enum StoreFault {
     LosesWriteResponses,
     /// Answers each request that has this method with this status and error code.
     Refuses(Method, StatusCode, &'static str),
+    /// Denies each read of an object whose path contains this text.
+    RefusesReads(&'static str),
     /// Denies each write of the object `record`. Heads can still be written.
     RefusesRecordWrites,
     /// Like `RefusesRecordWrites`, but accepts a write of the bytes that the object has.
@@ -126,6 +128,11 @@ impl Shared {
             StoreFault::Refuses(method, status, code) => {
                 if request.method() == method {
                     return Ok(create_error_response(*status, code));
+                }
+            }
+            StoreFault::RefusesReads(text) => {
+                if is_read && request.uri().path().contains(text) {
+                    return Ok(create_error_response(StatusCode::FORBIDDEN, "AccessDenied"));
                 }
             }
             StoreFault::RefusesRecordWrites => {

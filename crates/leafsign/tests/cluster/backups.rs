@@ -141,6 +141,29 @@ fn backs_up_to_a_bucket() {
 }
 
 #[test]
+fn one_unreadable_object_of_a_bucket_blocks_no_other_restore_point() {
+    let (mut recorded, server) = (RecordedCluster::start(), S3Server::start());
+    let proxy = FaultProxy::start(&server);
+    let url = proxy.get_store_url("backup");
+    let format_restore = |directory| format!("{RESTORE} --backup '{url}' --data-dir {directory}");
+    run_backup(&recorded, &url);
+    recorded.sign_round();
+    run_backup(&recorded, &url);
+    proxy.set_fault(StoreFault::RefusesReads("/manifest-0000000001-"));
+    recorded.run_shell(&format_restore("restored"));
+    assert_eq!(run_backup(&recorded, &url)["generation"], 3);
+
+    // A restore never takes an earlier restore point in place of an unreadable one.
+    proxy.set_fault(StoreFault::RefusesReads("/manifest-0000000003-"));
+    recorded.assert_failure(&format_restore("other"), "manifest-0000000003-");
+    // An outage is no damage.
+    proxy.set_fault(StoreFault::RefusesReads("/backup/"));
+    recorded.assert_failure(&format_restore("other"), "cannot read manifest-0000000001-");
+    proxy.set_fault(StoreFault::None);
+    assert_eq!(verify_backup(&recorded, &url)["generations"].as_array().unwrap().len(), 3);
+}
+
+#[test]
 fn backup_without_permission_to_delete_warns_and_adds_one_restore_point() {
     let (mut recorded, server) = (RecordedCluster::start(), S3Server::start());
     let proxy = FaultProxy::start(&server);

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
-use leafsign_ledger::backup::{Backup, Damage, LoggedPrefix, ManifestCache, Piece, ScrubPass};
+use leafsign_ledger::backup::{
+    Backup, Damage, LoggedPrefix, ManifestCache, Piece, ScrubPass, UnfinishedCopy,
+};
 use leafsign_ledger::storage::{BlockHashes, StorageError, has_placeholder};
 use leafsign_ledger::transfer::{
     Source, TransferError, complete_checkpoint, copy_archive, read_range,
@@ -32,7 +34,7 @@ use crate::operator::{Operator, OperatorOptions, expect_reply};
 use crate::output::print_result;
 use crate::time::format_time;
 
-/// Attempts of a single backup, each of which may fail because its replica stops.
+/// Successive attempts of a single backup that copy no record, each of which may fail because its replica stops.
 const MAX_ATTEMPT_COUNT: u32 = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A replica is unavailable for recording a backup while it looks an old checkpoint's entry up on
@@ -73,8 +75,9 @@ pub struct Args {
     #[arg(long, value_name = "PATH_OR_URL", visible_alias = "output")]
     output_directory: PathBuf,
     /// Keep one restore point per day for this long, besides the recent and the hourly ones
-    #[arg(long, default_value_t = 30, value_name = "DAYS")]
-    keep_days: u32,
+    /// [default: as in the backup's last run, and at first 30]
+    #[arg(long, value_name = "DAYS")]
+    keep_days: Option<u32>,
     /// Repeat until interrupted, and wait through outages
     #[arg(long, conflicts_with = "json")]
     continuous: bool,
@@ -105,6 +108,7 @@ struct BackupJob<'a> {
     /// Open during an attempt. A blocking task that uses it holds the lock.
     backup: Arc<Mutex<Option<Backup>>>,
     manifest_cache: ManifestCache,
+    unfinished_copy: Option<UnfinishedCopy>,
     index_upload: IndexUpload,
     scrub_position: ScrubPass,
     /// What the last attempt has found outside the scrub.
@@ -129,6 +133,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         options,
         backup: Arc::default(),
         manifest_cache: ManifestCache::default(),
+        unfinished_copy: None,
         index_upload: IndexUpload::default(),
         scrub_position: match args.continuous {
             true => ScrubPass::resume_at(SystemClock.get_wall_time_ms() / 1000),
@@ -160,7 +165,7 @@ impl BackupJob<'_> {
         let config_path = &args.operator.operator_config;
         let mut config_bytes = std::fs::read(config_path).ok();
         let mut operator = args.operator.connect().await?;
-        let mut attempt_count = 0;
+        let (mut attempt_count, mut copied_len) = (0, 0);
         loop {
             let source = tokio::select! {
                 biased;
@@ -184,6 +189,10 @@ impl BackupJob<'_> {
                 Err(error) if args.continuous => Err(BackupError::Transient(error)),
                 Err(error) => return Err(error),
             };
+            if let Some(copy) = self.unfinished_copy.as_ref().filter(|it| it.get_len() > copied_len)
+            {
+                (attempt_count, copied_len) = (0, copy.get_len());
+            }
             attempt_count += u32::from(!args.continuous);
             match result {
                 Ok(_) if !args.continuous => return Ok(()),
@@ -220,17 +229,25 @@ impl BackupJob<'_> {
         source: &ReplicaSource<'_>,
     ) -> Result<SavedState, BackupError> {
         self.open_backup()?;
-        let (base, start_offset) = self.access_backup(|backup| {
+        let unfinished_copy = self.unfinished_copy.take();
+        let (base, start_offset, is_resumed) = self.access_backup(|backup| {
             backup.check_writable()?;
+            let is_resumed = unfinished_copy.map_or(Ok(false), |copy| backup.resume_copy(copy))?;
             if matches!(self.location, BackupLocation::Directory(_)) {
                 backup.remove_unfinished_objects()?;
             }
-            Ok((backup.get_base(), backup.get_archive_len()))
+            Ok((backup.get_base(), backup.get_archive_len(), is_resumed))
         })?;
         let (damage, scrub_position) = self.scrub_backup().await?;
         let audit_head = source.wait_for_acceptance().await.map_err(BackupError::Transient)?;
         let checkpoint = source.fetch_checkpoint(base).await.map_err(BackupError::Transient)?;
         check_checkpoint(&checkpoint, base).context(source.slot).map_err(BackupError::Transient)?;
+        if is_resumed && !checkpoint.contains_base {
+            self.close_backup();
+            self.unfinished_copy = None;
+            let cause = "the ledger's history lacks the records of the previous attempt";
+            return Err(BackupError::Transient(anyhow!(cause)));
+        }
         if let Some(base) = base.filter(|_| !checkpoint.contains_base) {
             return Err(BackupError::Fatal(anyhow!(
                 "the backup {} ends at {}, which this ledger's history lacks: it is from another \
@@ -240,6 +257,10 @@ impl BackupJob<'_> {
                 base.position
             )));
         }
+        let day_count = self.access_backup(|backup| {
+            backup.start_copy(checkpoint.mark);
+            Ok(backup.set_retention(self.args.keep_days, checkpoint.wall_time_ms))
+        })?;
         let repair_damage = async {
             let copy = checkpoint.clone();
             let facts = self.update_backup(move |backup| backup.read_archive_facts(&copy)).await?;
@@ -270,9 +291,8 @@ impl BackupJob<'_> {
             return Err(BackupError::Transient(anyhow!("{name} is damaged, and needs a repair")));
         }
         // The restore point is complete, so a retry would only add another.
-        let removal = self.access_backup(|backup| {
-            Ok(backup.remove_expired_restore_points(self.args.keep_days))
-        })?;
+        let removal =
+            self.access_backup(|backup| Ok(backup.remove_expired_restore_points(day_count)))?;
         if let Err(error) = removal {
             eprintln!(
                 "warning: the backup {} grows until its expired objects can be deleted: {error}",
@@ -473,6 +493,7 @@ impl BackupJob<'_> {
     /// Waits for a running write, and unlocks a directory.
     fn close_backup(&mut self) {
         if let Some(backup) = block_in_place(|| self.backup.lock().take()) {
+            self.unfinished_copy = backup.get_unfinished_copy();
             self.manifest_cache = backup.close();
         }
     }
