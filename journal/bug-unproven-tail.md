@@ -28,7 +28,7 @@ The restore repeated some restrictions of the dropped entries, but that `match` 
 | Sync the commit in a file of its own | No new format, but it never shares an `fsync` with an entry. |
 | Sync the commit in the log | Chosen |
 
-## The fix (H13)
+## The fix (H14)
 
 A *commit record* of 36 bytes follows the last entry in the log's segment. Each append carries the latest commit to the log writer, so under load one `fsync` covers both. A waiting reply asks for a sync of its own, and an idle replica saves its commit within 50 ms.
 A truncation first copies the count to the manifest, since the record can follow a removed entry.

@@ -28,7 +28,7 @@ pub enum Mutant {
     TrustsDecisions,
     /// D1: a leader answers for its own decisions before any peer has checked them.
     SkipsPeerCheck,
-    /// H13: a replica answers before a disk shows the commit.
+    /// H14: a replica answers before a disk shows the commit.
     RepliesBeforeCommitIsSaved,
     /// D4: a replica goes on although its state's digest differs from its peers'.
     IgnoresDigests,

@@ -187,7 +187,7 @@ pub struct StatusReport {
     pub replicas: Appended<Option<Arc<leafsign_protocol::ReplicaSet>>>,
     /// Those of the sender's configuration. A replica that was started before a change lacks some.
     pub regions: Appended<consensus::Regions>,
-    /// The last commit that the sender's disk shows (H13).
+    /// The last commit that the sender's disk shows (H14).
     pub saved_commit: Appended<Option<Mark>>,
 }
 

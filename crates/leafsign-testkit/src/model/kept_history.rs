@@ -3,7 +3,7 @@
 //! A revert takes every log and the leader's memory back, but no head. So a ballot can have two
 //! entries at one index.
 //!
-//! A replica answers only what a disk shows to be committed (H13). So the disks keep each reply, even
+//! A replica answers only what a disk shows to be committed (H14). So the disks keep each reply, even
 //! without the heads.
 
 use stateright::Property;
@@ -12,7 +12,7 @@ use crate::model::{LOWER_LEAVES, Model, Protocol};
 
 pub const KEEPS_BINDINGS: &str = "a restore keeps each answered binding of its log";
 pub const KEEPS_REPLIES: &str =
-    "H13: a restore of all disks keeps each earlier reply, without a head";
+    "H14: a restore of all disks keeps each earlier reply, without a head";
 
 const SLOT_COUNT: usize = 3;
 

@@ -1,5 +1,5 @@
 //! Checks that an entry is on a majority of disks when its reply leaves a replica (P2), and that a disk
-//! shows its commit (H13).
+//! shows its commit (H14).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! Holds each reply until a disk shows its commit (H13). It holds the reply to a decision of
+//! Holds each reply until a disk shows its commit (H14). It holds the reply to a decision of
 //! this replica until a peer has checked that decision too, because its own check can repeat a fault in
 //! its memory (D1).
 

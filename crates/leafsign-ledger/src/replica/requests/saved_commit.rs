@@ -1,5 +1,5 @@
 //! The last commit that a disk shows. A reply waits for it, since a restore keeps only the entries whose
-//! commit a disk, a signer or the heads show (H13).
+//! commit a disk, a signer or the heads show (H14).
 //!
 //! That is normally this replica's disk. Another voter's counts too, so that one slow disk delays a reply
 //! only until that voter's next status.
