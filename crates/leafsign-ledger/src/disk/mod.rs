@@ -5,6 +5,7 @@
 
 mod copy;
 mod log_version;
+mod offline_repair;
 mod quarantine;
 mod replacement;
 #[cfg(test)]
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::copy::CopyProgress;
 pub use self::log_version::find_log_version;
+pub use self::offline_repair::StoppedDirectory;
 pub use self::quarantine::{
     HistoryEpochs, has_quarantined_files, list_renamed_files, remove_copied_files,
     remove_replaced_files, rename_discarded_segments, return_copied_segments,

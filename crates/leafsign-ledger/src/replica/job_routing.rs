@@ -39,7 +39,7 @@ impl Replica {
             JobOutput::TreeReadFailed(tree_id) => {
                 self.scrub.suspect_damage(self.now.monotonic);
                 self.scrub.record_unreadable_tree(self.now.monotonic, tree_id);
-                self.leaf_reviews.request_fetch();
+                self.fetch_awaited_tree(tree_id, actions);
             }
             JobOutput::TreeLost(tree_id) => {
                 let request = Request::ReportLostTree(tree_id);
@@ -114,7 +114,9 @@ impl Replica {
                 damaged_offsets,
                 has_new_placeholder,
                 unindexed_offset,
+                missing,
             } => {
+                self.scrub.record_missing_ranges(install_count, missing);
                 self.scrub.record_placeholders(has_new_placeholder, unindexed_offset);
                 if unindexed_offset.is_some() {
                     self.start_read(Read::SaveTailIndex, actions);

@@ -187,6 +187,10 @@ pub struct StatusReport {
     pub replicas: Appended<Option<Arc<leafsign_protocol::ReplicaSet>>>,
     /// Those of the sender's configuration. A replica that was started before a change lacks some.
     pub regions: Appended<consensus::Regions>,
+    /// `None` from release 0.5.0.
+    pub archive: Appended<Option<super::maintenance::ArchiveReport>>,
+    /// Whether its disk has no room for data that can wait. False from release 0.5.0.
+    pub lacks_spare_space: Appended<bool>,
     /// The last commit that the sender's disk shows (H14).
     pub saved_commit: Appended<Option<Mark>>,
 }

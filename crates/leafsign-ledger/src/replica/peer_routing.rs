@@ -106,6 +106,8 @@ impl Replica {
             report.saved_commit.0 = self.saved_commit.get_own_mark();
             report.regions.0 = Regions::from_names(&self.config.regions);
             report.replicas.0.clone_from(&replicas);
+            report.lacks_spare_space.0 = !self.disk_monitor.has_spare_space();
+            report.archive.0 = Some(self.create_archive_report());
             report.details.0.last_mark = self.find_last_viable_entry();
             report.details.0.added_key = self.find_added_key();
             report.revocations.0 = self.list_reported_revocations();
@@ -163,6 +165,7 @@ impl Replica {
         self.raft.add_regions(&report.regions.0);
         self.raft.record_peer_entry(report.status.find_head().and_then(|head| head.mark));
         let outcome = self.peers.record_report(self.now.monotonic, own_id, report, clock_offset_ms);
+        self.peers.remove_abandoned_histories(&self.summary.header);
         if outcome.has_unsent_echo {
             self.gate.end_uptime();
         }

@@ -72,6 +72,8 @@ impl Replica {
             }
             _ => (check.verify_recovery(), self.known_replicas.get_slots()),
         };
+        let coordinator =
+            coordinator.and_then(|it| self.check_no_starting_epoch(&recovery).map(|()| it));
         let (config, replicas_epoch) =
             (self.create_cold_start_config(slots), self.get_replicas().epoch);
         let result = coordinator.and_then(|coordinator| match &mut self.phase {
@@ -91,6 +93,20 @@ impl Replica {
         match result {
             Ok(()) => actions.push(Action::Run(Task::Apply(ApplyTask::TakeSnapshot))),
             Err(error) => self.answer_caller(caller, Err(error), actions),
+        }
+    }
+
+    /// Makes the repetition of an interrupted command wait, while its generation can start by itself.
+    fn check_no_starting_epoch(&self, recovery: &Recovery) -> Result<(), OperatorError> {
+        let epoch = self.raft.get_log().get_last_ballot().term.epoch;
+        let generation = epoch.get_generation();
+        let is_starting =
+            generation > self.summary.header.epoch.get_generation() && self.outage.is_electable();
+        match is_starting && recovery.repeats_generation(epoch) {
+            true => Err(OperatorError::Unavailable(format!(
+                "generation {generation} is starting, and serves once the other replicas have copied the data"
+            ))),
+            false => Ok(()),
         }
     }
 
@@ -119,7 +135,8 @@ impl Replica {
         let Some(nodes) = self.create_node_report() else { return };
         let statuses = self.peers.list_statuses(self.now.monotonic);
         let peer_heads = statuses.filter_map(PeerStatus::find_owned_head).collect();
-        let Self { phase: Phase::Recovering(cold_start), raft, marks, stores, now, .. } = self
+        let Self { phase: Phase::Recovering(cold_start), raft, marks, stores, peers, now, .. } =
+            self
         else {
             return;
         };
@@ -131,6 +148,7 @@ impl Replica {
             objects,
             nodes,
             peer_heads,
+            peers,
         }) {
             Some(ColdStartEvent::Answer(caller, result)) => {
                 self.answer_caller(caller, result, actions)
@@ -197,6 +215,7 @@ impl Replica {
             is_committing: self.is_committing(),
             outage_duration: self.phase.get_outage_duration(self.now.monotonic),
             missing_replicas: self.describe_missing_replicas(),
+            next_counter: self.peers.get_next_counter(),
         }
     }
 }

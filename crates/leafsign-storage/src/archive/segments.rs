@@ -15,20 +15,21 @@ use super::block_copies::BlockCopies;
 use super::block_hashes::{self, InstalledHashes};
 use super::frame::{Frame, FrameError, HEADER_LEN, get_frame_len};
 use super::record::{
-    ArchiveRecord, describe_damage, has_placeholder, parse_records_at, verify_received_records,
+    ArchiveRecord, MAX_COPY_LEN, describe_damage, has_anchored_record, has_placeholder,
+    parse_records_at, verify_received_records,
 };
 use super::remote::RemoteFiles;
+use super::retained::RetainedSegments;
 use super::segment_names::FILE_HEADER_LEN;
 pub use super::segment_names::{format_file_name, parse_file_name};
 use crate::document::{decode_document, encode_document};
 use crate::error::ensure_argument;
+use crate::file_system::blocks::{read_readable_blocks, splits_unreadable_block};
 use crate::sync_job::FailureLatch;
 use crate::{File, FileSystem, Result, StorageError};
 
 pub const PLACEHOLDER_DETAIL: &str = "is damaged, and no peer has supplied it";
 const FORMAT_VERSION: u32 = 2;
-/// What a file system reads or writes as a whole.
-const BLOCK_LEN: u64 = 4096;
 const MAX_OPEN_FILE_COUNT: usize = 32;
 /// Further damage is found by the scrub.
 const MAX_SUSPECT_COUNT: usize = 64;
@@ -46,6 +47,11 @@ pub struct Segments {
     open_files: Mutex<VecDeque<(u64, Arc<dyn File>)>>,
     /// Held exclusively to create or remove files, so that no stale handle enters `open_files`.
     directory_lock: RwLock<()>,
+    /// Held to write a segment, so that no write goes to a file that is being replaced.
+    write_lock: Mutex<()>,
+    pub retained: RetainedSegments,
+    /// Caches [`Self::may_be_other_segment`] until the files are closed.
+    foreign_numbers: Mutex<BTreeSet<u64>>,
     unsynced: Mutex<Unsynced>,
     latch: Mutex<FailureLatch>,
     /// Offsets at which a read of a record failed. They need not be the start of a record.
@@ -64,12 +70,23 @@ pub struct Segments {
     pub lost_ranges: Mutex<LostRanges>,
 }
 
-/// The ranges that hold only placeholders.
+/// See `lost_ranges.rs`.
 #[derive(Default)]
 pub struct LostRanges {
+    /// The ranges that hold only placeholders.
     pub ranges: Arc<RangeSet<u64>>,
+    /// The candidates for `ranges` whose read has failed.
+    pub unread_ranges: RangeSet<u64>,
     /// The repair count and the candidates that `ranges` was computed from.
     pub inputs: (u64, RangeSet<u64>),
+    /// Whether the archive had no remote file at that time.
+    pub is_whole: bool,
+    /// The ranges that were written, or have lost their overlays, since then.
+    pub changed_ranges: RangeSet<u64>,
+    /// Selects the next of `ranges` whose files are read again.
+    pub probe_count: usize,
+    /// Every placeholder that a scan has passed, also if a repair has replaced it since.
+    scanned_ranges: RangeSet<u64>,
 }
 
 #[derive(Default)]
@@ -89,6 +106,9 @@ impl Segments {
             flushed_len: AtomicU64::new(0),
             open_files: Mutex::default(),
             directory_lock: RwLock::default(),
+            write_lock: Mutex::default(),
+            retained: RetainedSegments::default(),
+            foreign_numbers: Mutex::default(),
             unsynced: Mutex::default(),
             latch: Mutex::default(),
             suspects: Mutex::default(),
@@ -154,14 +174,29 @@ impl Segments {
         Ok(bytes)
     }
 
-    /// Returns `len` bytes from `offset` of the segments whose names have `prefix` in front.
-    pub fn read_renamed(&self, prefix: &str, offset: u64, len: usize) -> Option<Vec<u8>> {
-        let mut bytes = vec![0; len];
-        for (number, position, range) in self.split_range(offset, len) {
+    /// Returns `range` of the segments whose names have `prefix` in front, with zeros for what is missing
+    /// or unreadable, and whether no block was unreadable.
+    pub fn read_renamed(&self, prefix: &str, range: Range<u64>) -> Result<(Vec<u8>, bool)> {
+        let (mut bytes, mut is_readable) = (vec![0; range.clone().count()], true);
+        for (number, position, indexes) in self.split_range(range.start, bytes.len()) {
             let name = format!("{prefix}{}", format_file_name(number));
-            self.file_system.open_file(&name).ok()??.read_at(position, &mut bytes[range]).ok()?;
+            if let Some(file) = self.remote.disk.open_file(&name)? {
+                is_readable &= read_readable_blocks(&*file, position, &mut bytes[indexes])?;
+            }
         }
-        Some(bytes)
+        Ok((bytes, is_readable))
+    }
+
+    /// Returns the bytes of `range` before the first segment that exists with `prefix` in front of its name.
+    pub fn count_unrenamed_bytes(&self, prefix: &str, range: Range<u64>) -> Result<usize> {
+        let len = range.clone().count();
+        for (number, _, indexes) in self.split_range(range.start, len) {
+            let name = format!("{prefix}{}", format_file_name(number));
+            if self.file_system.open_file(&name)?.is_some() {
+                return Ok(indexes.start);
+            }
+        }
+        Ok(len)
     }
 
     /// Makes reads return `placeholder` at `offset`, and changes no file.
@@ -170,12 +205,12 @@ impl Segments {
         self.overlays.write().insert(offset, placeholder);
     }
 
-    /// Returns the overlays, and the first byte of each placeholder that a scan has passed recently.
+    /// Returns the overlays, and each placeholder that a scan has passed.
     pub fn list_placeholder_candidates(&self) -> RangeSet<u64> {
         let mut ranges = RangeSet::from_iter(
             self.overlays.read().iter().map(|(start, bytes)| *start..start + bytes.len() as u64),
         );
-        ranges.extend(self.placeholder_suspects.lock().iter().map(|start| *start..start + 1));
+        ranges.extend(self.lost_ranges.lock().scanned_ranges.iter().cloned());
         ranges
     }
 
@@ -186,13 +221,15 @@ impl Segments {
     }
 
     /// Removes all overlays if the files' records under the one at `offset` are valid again.
-    pub fn remove_outdated_overlays(&self, offset: u64) {
-        let Some(mut bytes) = self.overlays.read().get(&offset).cloned() else { return };
-        if self.read_files(offset, &mut bytes).is_ok()
-            && verify_received_records(&bytes, offset).is_ok()
-        {
+    /// Returns whether it did.
+    pub fn remove_outdated_overlays(&self, offset: u64) -> bool {
+        let Some(mut bytes) = self.overlays.read().get(&offset).cloned() else { return false };
+        let is_outdated = self.read_files(offset, &mut bytes).is_ok()
+            && verify_received_records(&bytes, offset).is_ok();
+        if is_outdated {
             self.remove_overlays(0..u64::MAX);
         }
+        is_outdated
     }
 
     /// Returns the end of the valid record at `offset` if that is a placeholder.
@@ -282,6 +319,7 @@ impl Segments {
 
     /// Writes `bytes` at `offset`, and creates the segments that are missing.
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        let _guard = self.write_lock.lock();
         for (number, position, range) in self.split_range(offset, bytes.len()) {
             let file = self.open_or_create_segment(number)?;
             file.write_at(position, &bytes[range])?;
@@ -290,13 +328,23 @@ impl Segments {
         Ok(())
     }
 
-    /// Like [`Self::write_at`], and also cuts off what a damaged file has beyond its segment.
+    /// Like [`Self::write_at`], for verified `bytes` below the flushed length. It also cuts off what a
+    /// damaged file has beyond its segment.
+    ///
+    /// It writes over an unreadable block only if `bytes` cover that whole block. Otherwise it retains the
+    /// file, and writes to a copy. If it cannot, it returns `InvalidArgument`.
     pub fn repair_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         let max_file_len = FILE_HEADER_LEN + self.segment_len;
-        for (number, ..) in self.split_range(offset, bytes.len()) {
+        for (number, position, range) in self.split_range(offset, bytes.len()) {
             let file = self.open_or_create_segment(number)?;
-            if file.get_len()? > max_file_len {
-                file.set_len(max_file_len)?;
+            let is_oversized = file.get_len()? > max_file_len;
+            let cut = if is_oversized { max_file_len..max_file_len } else { 0..0 };
+            let ranges = [position..position + range.len() as u64, cut];
+            match ranges.map(|range| splits_unreadable_block(&*file, range)) {
+                [Ok(true), _] | [_, Ok(true)] => self.replace_segment(number, &*file)?,
+                [Err(error @ StorageError::Io { .. }), _] => return Err(error),
+                _ if is_oversized => file.set_len(max_file_len)?,
+                _ => {}
             }
         }
         self.write_at(offset, bytes)?;
@@ -359,6 +407,7 @@ impl Segments {
     /// Makes the next reads open the files by name, which detects a removed or replaced file.
     pub fn close_files(&self) {
         drop(std::mem::take(&mut *self.open_files.lock()));
+        self.foreign_numbers.lock().clear();
     }
 
     pub fn get_first_suspect(&self) -> Option<u64> {
@@ -371,8 +420,9 @@ impl Segments {
         suspects
     }
 
-    pub fn add_placeholder_suspect(&self, offset: u64) {
-        push_suspect(&mut self.placeholder_suspects.lock(), offset);
+    pub fn add_placeholder_suspect(&self, range: Range<u64>) {
+        push_suspect(&mut self.placeholder_suspects.lock(), range.start);
+        self.lost_ranges.lock().scanned_ranges.insert(range);
     }
 
     pub fn add_suspect(&self, offset: u64) {
@@ -451,6 +501,7 @@ impl Segments {
 
     /// Removes the overlays that overlap `range`.
     pub fn remove_overlays(&self, range: Range<u64>) {
+        self.lost_ranges.lock().changed_ranges.extend((!range.is_empty()).then(|| range.clone()));
         let mut overlays = self.overlays.write();
         while let Some((&start, overlay)) = overlays.range(..range.end).next_back()
             && start + overlay.len() as u64 > range.start
@@ -518,24 +569,26 @@ impl Segments {
         if file.is_remote() {
             return Ok(file);
         }
-        let header = match file.read_range(0, FILE_HEADER_LEN as usize) {
-            Err(error) if error.is_unreadable() => return Err(error),
-            result => result.map_err(StorageError::classify_read_error)?,
-        };
-        let expected_header = self.encode_header(number);
-        match decode_document(&name, FORMAT_VERSION, &header) {
-            Ok(_) if header == expected_header => {}
-            Ok(_) => {
-                let cause = format!("its header does not match segment {number}");
-                return Err(StorageError::from_corruption(&name, cause));
+        // The header follows from the name, and the records have their own checksums. So a wrong one
+        // is rewritten, and an unreadable one stays as it is.
+        let (expected_header, mut header) = (self.encode_header(number), [0; FILE_HEADER_LEN as _]);
+        if read_readable_blocks(&*file, 0, &mut header)? && header[..] != expected_header {
+            match decode_document(&name, FORMAT_VERSION, &header) {
+                // A misdirected block can be a valid document of another kind, with that kind's version.
+                Err(error @ StorageError::UnsupportedVersion { found, .. })
+                    if header[..] == self.encode_versioned_header(found, number) =>
+                {
+                    return Err(error);
+                }
+                Ok(_) if self.may_be_other_segment(number)? => {
+                    let cause = format!("its header does not match segment {number}");
+                    return Err(StorageError::from_corruption(&name, cause));
+                }
+                _ => {}
             }
-            // The header follows from the name, and the records have their own checksums.
-            Err(error) if error.is_corruption() => {
-                tracing::warn!(%error, "rewriting the header of an archive segment");
-                file.write_at(0, &expected_header)?;
-                self.unsynced.lock().files.insert(number, file.clone());
-            }
-            Err(error) => return Err(error),
+            tracing::warn!(name, "rewriting the header of an archive segment");
+            file.write_at(0, &expected_header)?;
+            self.unsynced.lock().files.insert(number, file.clone());
         }
         let mut open_files = self.open_files.lock();
         open_files.push_back((number, file.clone()));
@@ -549,28 +602,63 @@ impl Segments {
         if let Ok(file) = self.open_segment(number) {
             return Ok(file);
         }
-        let _guard = self.directory_lock.write();
-        match self.open_file(number) {
-            Err(error) if error.is_corruption() => {
-                let file = self.file_system.create_file(&format_file_name(number))?;
-                file.write_at(0, &self.encode_header(number))?;
-                self.unsynced.lock().has_directory_change = true;
-                Ok(file)
+        let (_guard, name) = (self.directory_lock.write(), format_file_name(number));
+        if self.file_system.open_file(&name)?.is_some() {
+            match self.open_file(number) {
+                Err(error) if error.is_corruption() => {
+                    self.retained.retain_renamed(&*self.file_system, "", &[number].into())?
+                }
+                result => return result,
             }
-            // The other blocks may hold the only copy of their records.
-            Err(error) if error.is_unreadable() => {
-                let file = self.file_system.open_file(&format_file_name(number))?.ok_or(error)?;
-                let mut block = self.encode_header(number);
-                block.resize(file.get_len()?.clamp(FILE_HEADER_LEN, BLOCK_LEN) as usize, 0);
-                file.write_at(0, &block).map(|()| file)
-            }
-            result => result,
         }
+        let file = self.file_system.create_file(&name)?;
+        file.write_at(0, &self.encode_header(number))?;
+        self.unsynced.lock().has_directory_change = true;
+        Ok(file)
+    }
+
+    /// Returns whether the records behind a foreign header may be foreign too, and pass their checks: one
+    /// without an anchor is valid at any offset. Block hashes, or an anchored record near the end, rule that out.
+    fn may_be_other_segment(&self, number: u64) -> Result<bool> {
+        if self.foreign_numbers.lock().contains(&number) {
+            return Ok(true);
+        }
+        let file = self.file_system.open_file(&format_file_name(number))?;
+        let len = file.map_or(Ok(0), |file| file.get_len())?.saturating_sub(FILE_HEADER_LEN);
+        let end = number * self.segment_len + len.min(self.segment_len);
+        let start = end.saturating_sub(2 * MAX_COPY_LEN as u64).max(number * self.segment_len);
+        let is_own = end <= self.get_hashed_len()
+            || has_anchored_record(&self.read_renamed("", start..end)?.0, start..end);
+        self.foreign_numbers.lock().extend((!is_own).then_some(number));
+        Ok(!is_own)
+    }
+
+    /// Retains `file`, which is segment `number`, and gives its name to a copy of its readable blocks.
+    fn replace_segment(&self, number: u64, file: &dyn File) -> Result<()> {
+        let (file_system, max_len) = (&*self.file_system, FILE_HEADER_LEN + self.segment_len);
+        ensure_argument!(!file.is_remote(), "the unfinished segment {number} is unreadable");
+        let free_len = file_system.get_free_bytes()?;
+        ensure_argument!(
+            free_len >= 2 * max_len,
+            "segment {number} has an unreadable block, and {free_len} free bytes are too few for its copy"
+        );
+        let _guards = (self.write_lock.lock(), self.directory_lock.write());
+        self.close_files();
+        self.retained.replace_segment(
+            file_system,
+            (number, file),
+            &self.encode_header(number),
+            max_len,
+        )
     }
 
     pub fn encode_header(&self, number: u64) -> Vec<u8> {
+        self.encode_versioned_header(FORMAT_VERSION, number)
+    }
+
+    fn encode_versioned_header(&self, version: u32, number: u64) -> Vec<u8> {
         let fields = [number * self.segment_len, self.segment_len].map(u64::to_le_bytes);
-        encode_document(FORMAT_VERSION, fields.as_flattened())
+        encode_document(version, fields.as_flattened())
     }
 }
 

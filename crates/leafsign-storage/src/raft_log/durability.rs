@@ -42,7 +42,9 @@ impl Manifest {
                 }
                 document => (document, 16),
             };
-        let Some(payload) = document? else { return Ok(None) };
+        let Some(payload) = document.map_err(StorageError::classify_read_error)? else {
+            return Ok(None);
+        };
         if payload.len() != expected_len {
             return Err(StorageError::from_corruption(MANIFEST_NAME, "the length is wrong"));
         }

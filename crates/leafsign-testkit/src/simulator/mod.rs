@@ -12,11 +12,12 @@
 //! | `client`, `operator`, `store_operator`, `generations`, `background_restores` | what the retrying client and the operator do |
 //! | `members` | additions and removals of replicas |
 //! | `latency` | regions, and the latency of requests in simulated time |
-//! | `faults`, `copies`, `prefix`, `schedule` | each fault, and the random choice among them |
+//! | `faults`, `archive_faults`, `copies`, `prefix`, `schedule` | each fault, and the random choice among them |
 //! | `checker`, `durability`, `progress`, `history` | the checks, and the history that they read |
 //! | `runner`, `report` | runs many seeds, and sums their results |
 
 mod approvals;
+mod archive_faults;
 mod background_restores;
 mod call;
 mod checker;
@@ -61,6 +62,7 @@ use std::ops::Range;
 use fastrand::Rng;
 
 pub use self::approvals::run_approval_seed;
+pub use self::archive_faults::run_archive_seed;
 pub use self::call::{ADMIN_TOKEN, Answer, Request};
 pub use self::client_state::CallResult;
 pub use self::fault_kinds::{
@@ -155,8 +157,19 @@ pub fn run_scenario(
     settings: Settings,
     scenario: impl FnOnce(&mut World) -> Result<(), Violation>,
 ) -> Report {
+    run_scenario_with_setup_faults(seed, settings, Vec::new(), scenario)
+}
+
+/// Like [`run_scenario`], with `faults` at their times since the start. The bootstrap begins after 300 ms.
+pub fn run_scenario_with_setup_faults(
+    seed: u64,
+    settings: Settings,
+    faults: Vec<(u64, Fault)>,
+    scenario: impl FnOnce(&mut World) -> Result<(), Violation>,
+) -> Report {
     leafsign_ledger::state::DELAYS_ANCHORS.set(settings.has_unanchored_prefix);
     let mut world = World::new(seed, settings);
+    world.delayed_faults = faults;
     world.place_in_regions();
     let result = trace::catch_panic(seed, || {
         world.set_up_cluster()?;

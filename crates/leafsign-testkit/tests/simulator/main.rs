@@ -9,6 +9,7 @@ mod divergence;
 mod entry_hashes;
 mod failover;
 mod generations;
+mod ignored_leader;
 mod interrupted_moves;
 mod kept_entries;
 mod key_import;
@@ -24,6 +25,7 @@ mod mutants;
 mod old_stores;
 mod prefix;
 mod regressions;
+mod resumed_commands;
 mod returning_replica;
 mod reverted_leader;
 mod reviews;
@@ -38,6 +40,7 @@ mod slowest_request;
 mod stalls;
 mod store_responses;
 mod team_limits;
+mod unfinished_generations;
 mod unhealthy_leaders;
 
 use leafsign_testkit::simulator::{run_seed, run_seeds};
@@ -70,6 +73,7 @@ fn keeps_the_promises_under_random_faults() {
         "replayed_store_responses",
         "replica_stopped_by_disk_fault",
         "replica_stopped_by_divergence",
+        "resumed_cold_starts",
         "revocations",
         "second_clusters",
         "signatures.recovered_key",

@@ -4,6 +4,7 @@ pub mod file;
 pub mod request;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -85,7 +86,8 @@ impl RemoteFiles {
     pub fn load_manifest(&self, len: u64, is_index_file: fn(&str) -> bool) -> Result<()> {
         let bytes = match len {
             0 => None,
-            _ => read_document(&*self.disk, MANIFEST_NAME, FORMAT_VERSION)?,
+            _ => read_document(&*self.disk, MANIFEST_NAME, FORMAT_VERSION)
+                .map_err(StorageError::classify_read_error)?,
         };
         let Some(bytes) = bytes else { return self.remove_remote_files() };
         let report_damage = |detail| StorageError::from_corruption(MANIFEST_NAME, detail);
@@ -125,6 +127,13 @@ impl RemoteFiles {
         let state = self.state.lock();
         let last = state.as_ref().and_then(|state| state.missing_segments.last());
         last.map_or(0, |numbers| numbers.end * self.segment_len)
+    }
+
+    /// Returns the ranges of the archive whose segments are not whole yet.
+    pub fn list_missing_ranges(&self) -> Vec<Range<u64>> {
+        let state = self.state.lock();
+        let numbers = state.iter().flat_map(|state| state.missing_segments.iter());
+        numbers.map(|it| it.start * self.segment_len..it.end * self.segment_len).collect()
     }
 
     /// The caller holds `write_lock`.

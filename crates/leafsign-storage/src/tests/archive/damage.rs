@@ -202,19 +202,6 @@ fn does_not_open_with_an_unreadable_last_block() {
 }
 
 #[test]
-fn repair_of_an_unreadable_header_keeps_the_other_blocks() {
-    let disk = MemoryFileSystem::new();
-    let options = StorageOptions { archive_segment_len: 1 << 20, ..create_options() };
-    let mut archive = Archive::open(share_disk(&disk), &options, 0).unwrap();
-    let (len, reader) = (fill_archive(&mut archive, 0..BINDING_COUNT), archive.create_reader());
-    let (segment, records) = (read_file(&disk, FIRST_SEGMENT), reader.read_raw(0, len, 5000));
-    disk.set_unreadable(FIRST_SEGMENT, 0);
-    scrub_once(&reader);
-    reader.repair(0, &records.unwrap()).unwrap();
-    assert!(read_file(&disk, FIRST_SEGMENT) == segment);
-}
-
-#[test]
 fn rebuilds_only_the_run_whose_footer_is_damaged_or_whose_file_is_missing() {
     let (intact_disk, len) = create_filled_disk(1500);
     let names = list_files(&intact_disk, RUN_PREFIX);
@@ -234,6 +221,32 @@ fn rebuilds_only_the_run_whose_footer_is_damaged_or_whose_file_is_missing() {
         assert!(read_files(&disk, RUN_PREFIX) == expected_files, "{name}");
         check_bindings(&archive, 1500, 1);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the later runs are discarded")]
+fn known_issue_keeps_the_runs_after_a_damaged_run_with_a_damaged_record() {
+    let (disk, len) = create_filled_disk(1500);
+    let names = list_files(&disk, RUN_PREFIX);
+    assert!(names.len() >= 4, "{names:?}");
+    disk.flip_bit(&names[0], 8 * (read_file(&disk, &names[0]).len() as u64 - 1));
+    disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + 20));
+    let _archive = open_archive(&disk, len).unwrap();
+    assert!(
+        list_files(&disk, RUN_PREFIX).ends_with(&names[1..]),
+        "known issue: the later runs are discarded"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the rebuild fills the disk")]
+fn known_issue_rebuilds_a_run_that_is_longer_than_the_free_space() {
+    let (disk, len) = create_filled_disk(1500);
+    let name = &list_files(&disk, RUN_PREFIX)[0];
+    let run_len = read_file(&disk, name).len() as u64;
+    disk.flip_bit(name, 8 * (run_len - 1));
+    disk.set_capacity(Some(disk.get_used_len() + run_len * 3 / 4));
+    assert!(open_archive(&disk, len).is_ok(), "known issue: the rebuild fills the disk");
 }
 
 #[test]

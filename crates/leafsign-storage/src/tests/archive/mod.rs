@@ -6,7 +6,9 @@ mod partitions;
 mod placeholders;
 mod prefix;
 mod search;
+mod source_repair;
 mod unknown_requests;
+mod unreadable;
 
 use fastrand::Rng;
 use proptest::prelude::*;

@@ -11,6 +11,7 @@ mod key_rotation;
 mod links;
 mod lost_records;
 pub mod receipt;
+mod repair_archive;
 mod restore;
 pub mod status;
 pub mod stores;
@@ -49,6 +50,8 @@ enum Command {
     AcceptLostRecords(lost_records::Args),
     /// Fill a stopped replica's empty data directory from a backup
     Restore(restore::Args),
+    /// Give a stopped replica the records that it lacks, from a restored backup or a snapshot
+    RepairArchive(repair_archive::Args),
     /// Revoke a lost machine's certificates, and write the files for its successor
     Replace(init::ReplaceArgs),
     /// Wrap every seed with the key that was appended to the key-encryption secret, while the ledger serves
@@ -80,6 +83,9 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
             Command::AcceptLostRecords(args) => lost_records::run(args, options).await,
             Command::AcceptArchive(args) => accept_archive::run(args, options).await,
             Command::Restore(args) => restore::run(args, options).await,
+            Command::RepairArchive(args) => {
+                tokio::task::block_in_place(|| repair_archive::run(args, options))
+            }
             Command::Replace(args) => init::run_replace(args, options).await,
             Command::RotateKeyEncryptionKey(args) => key_rotation::run(args, options).await,
             Command::Receipt(args) => receipt::run(args, options).await,

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::backup::fetch_checkpoint;
 use crate::GlobalOptions;
 use crate::files::{PUBLIC_MODE, create_file};
-use crate::operator::OperatorOptions;
+use crate::operator::{Operator, OperatorOptions};
 use crate::output::{is_standard_output, print_result};
 
 /// The receipts of version 1 are all of generation 0.
@@ -52,9 +52,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     let epoch = status.last_restore.context("this ledger has never been restored")?;
     let generation =
         status.generation.0.with_context(|| format!("{slot} runs an earlier release"))?;
-    let checkpoint = fetch_checkpoint(&operator, slot).await?;
-    let state = LedgerState::decode(&checkpoint.state, CLUSTER_VERSION)?;
-    let key_names = state.keys.iter().map(|key| key.identity.name.to_string());
+    let key_names = fetch_key_names(&operator).await?;
     let receipt = Receipt::new(generation.origin, epoch, key_names);
     let text = match args.output.as_deref().filter(|path| !is_standard_output(path)) {
         Some(path) => {
@@ -67,9 +65,15 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     Ok(())
 }
 
+pub async fn fetch_key_names(operator: &Operator) -> anyhow::Result<Vec<String>> {
+    let checkpoint = fetch_checkpoint(operator, operator.wait_for_ready_replica().await?).await?;
+    let state = LedgerState::decode(&checkpoint.state, CLUSTER_VERSION)?;
+    Ok(state.keys.iter().map(|key| key.identity.name.to_string()).collect())
+}
+
 impl Receipt {
-    pub fn new(origin: Epoch, epoch: Epoch, key_names: impl Iterator<Item = String>) -> Self {
-        let key_names = Vec::from_iter(BTreeSet::from_iter(key_names));
+    pub fn new(origin: Epoch, epoch: Epoch, mut key_names: Vec<String>) -> Self {
+        key_names.sort_unstable();
         Self {
             version: RECEIPT_VERSION,
             generation: epoch.get_generation(),

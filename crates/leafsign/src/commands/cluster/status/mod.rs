@@ -60,7 +60,7 @@ pub struct ClusterStatus {
     pub suspect_keys: Vec<String>,
     /// Findings that need attention, whatever the state is.
     pub warnings: Vec<String>,
-    /// The replicas that hold the whole history, as the most advanced one counts them.
+    /// The replicas that answer, and that have every record which any of them has.
     pub full_copy_count: Option<usize>,
     /// The further faults that need no operator. `None` unless the ledger serves, and while its stores change.
     pub fault_tolerance: Option<FaultTolerance>,
@@ -169,7 +169,15 @@ impl ClusterStatus {
             .map(|row| row.name.clone())
             .chain(absent_signers.map(|signer| signer.name.clone()))
             .collect();
-        let (state, advice) = assess_cluster(&replicas, &statuses, &signers, &stores);
+        let (state, advice) = match assess_cluster(&replicas, &statuses, &signers, &stores) {
+            // The mark may be the only sign that the other signers reuse leaves.
+            (State::Ready, _)
+                if let Some(row) = signer_rows.iter().find(|it| it.has_missing_mark) =>
+            {
+                (State::Degraded, row.describe_missing_mark())
+            }
+            assessment => assessment,
+        };
         let suspect_keys: BTreeSet<_> =
             statuses.iter().flat_map(|status| &status.suspect_keys).collect();
         let suspect_keys: Vec<_> = suspect_keys.into_iter().cloned().collect();
@@ -186,7 +194,7 @@ impl ClusterStatus {
             warnings,
             fault_tolerance: (matches!(state, State::Ready | State::Degraded) && !is_moving)
                 .then(|| assess_tolerance(replicas.iter().map(|row| row.slot), &statuses, &stores)),
-            full_copy_count: statuses.first().and_then(|it| Some(it.full_copies.0.as_ref()?.len())),
+            full_copy_count: archive::list_full_copies(&statuses).map(|slots| slots.len()),
             cluster_version: statuses
                 .iter()
                 .map(|status| status.cluster_version)
