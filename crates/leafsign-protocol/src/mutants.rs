@@ -13,9 +13,12 @@ pub enum Mutant {
     /// I7: a replica acknowledges entries before their fsync.
     AcknowledgesBeforeSync,
     /// I11: the leader decides each copy of a change anew, unless it is among the latest accepted ones.
+    /// It includes [`Self::ResumedSignerKeepsCalls`], which would hide it.
     ForgetsOperations,
     /// I11: the leader accepts a copy that was sent before another copy was refused.
     AcceptsSupersededCopy,
+    /// I11: a signer without a gap in its own clocks keeps its calls, although it may have resumed.
+    ResumedSignerKeepsCalls,
     /// R1: a signer uses a binding without raising its mark.
     BindsBeforeRaisingMark,
     /// R1: restarted replicas elect a leader in the next term, which a lost history may have had.

@@ -3,6 +3,7 @@
 use leafsign_protocol::signer::{HeartbeatReply, Readiness, ReplicaFrame, ReplicaMessage};
 use leafsign_protocol::{Appended, Slot};
 
+use super::continuity::{Discontinuity, LinkState};
 use super::{Context, Core, Service};
 use crate::jobs::SubtreeId;
 
@@ -24,12 +25,19 @@ impl Core {
             if let ReplicaMessage::Heartbeat(reply) = &frame.message {
                 self.replicas.record_revocations(slot, reply.counter);
             }
-            return self.handle_link_reset(slot);
+            return self.handle_link_reset(slot, context);
         }
         let now = context.time.monotonic;
+        if let Some(discontinuity) =
+            self.continuity.check_replica_time(now, slot, frame.wall_time_ms)
+        {
+            self.refuse_stale_calls(discontinuity, context);
+        }
         self.replicas.record_frame(context.time, slot, &frame);
         match frame.message {
-            ReplicaMessage::Heartbeat(reply) => self.handle_heartbeat_reply(slot, reply, context),
+            ReplicaMessage::Heartbeat(reply) => {
+                self.handle_heartbeat_reply(slot, reply, frame.wall_time_ms, context)
+            }
             _ if !self.replicas.has_current_revocations() => {}
             ReplicaMessage::Applied { sequence, mark, outcome, mark_tag } => {
                 self.handle_applied(slot, sequence, mark, mark_tag.0, outcome, context);
@@ -71,18 +79,25 @@ impl Core {
         &mut self,
         slot: Slot,
         reply: HeartbeatReply,
+        wall_time_ms: u64,
         context: &mut Context<'_>,
     ) {
         let now = context.time.monotonic;
         let Some(heartbeat) = self.replicas.record_reply(now, slot, &reply) else {
             return;
         };
+        match self.continuity.record_reply(now, slot, heartbeat.sent_at, wall_time_ms) {
+            LinkState::Continuous => {}
+            LinkState::Unconfirmed => return,
+            LinkState::Discontinuous => self.refuse_stale_calls(Discontinuity::LinksLost, context),
+        }
         let removed_slots = reply.replicas.0.map(|replicas| self.replicas.adopt_replicas(replicas));
         self.set_readiness(slot, reply.readiness);
-        removed_slots.into_iter().flatten().for_each(|slot| self.handle_link_reset(slot));
+        removed_slots.into_iter().flatten().for_each(|slot| self.handle_link_reset(slot, context));
         if !self.replicas.has_current_revocations() {
             return;
         }
+        self.replicas.record_start_time();
         self.submissions.record_backlog(slot, self.replicas.get_backlog_delay(slot));
         if let Some(mark) = reply.mark {
             let tag = reply.details.0.and_then(|details| details.mark_tag);

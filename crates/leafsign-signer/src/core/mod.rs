@@ -10,6 +10,7 @@
 mod admission;
 mod binding;
 mod cache;
+mod continuity;
 mod evidence;
 mod frames;
 pub mod jobs;
@@ -34,7 +35,7 @@ use leafsign_protocol::signer::{
     HeartbeatDetails, Readiness, ReplicaFrame, SignRequest, SignerEvidence, SignerHeartbeat,
     SignerMessage,
 };
-use leafsign_protocol::{ErrorCode, ReplicaSet, SessionId, Slot, SlotSet, TokenHash};
+use leafsign_protocol::{ErrorCode, ReplicaSet, SessionId, Slot, SlotSet, TokenHash, is_mutant};
 use serde::Serialize;
 
 pub use admission::{Client, FairBudget};
@@ -43,6 +44,7 @@ pub use evidence::{SavedState, SavedStateError};
 
 use crate::jobs::{Job, JobOutput, SignJob, SignReceipt};
 use admission::Admission;
+use continuity::{Continuity, Discontinuity};
 use evidence::ObservedMarks;
 use public_keys::PublicKeyFetches;
 use replicas::Replicas;
@@ -58,6 +60,8 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// before it refuses requests at once.
 pub const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
 
+const PAUSE_CAUSE: &str = "this signer was paused, so the outcome is unknown";
+
 /// The state of one signer process.
 #[derive(Clone)]
 pub struct Core {
@@ -68,6 +72,8 @@ pub struct Core {
     /// When a home replica last existed, or the process or session began.
     last_home_at: Duration,
     replicas: Replicas,
+    continuity: Continuity,
+    discontinuity_count: u64,
     evidence: ObservedMarks,
     session: Session,
     admission: Admission,
@@ -287,6 +293,8 @@ impl Core {
             next_heartbeat_at: time.monotonic,
             last_home_at: time.monotonic,
             replicas: Replicas::new(config.slots, first_counter),
+            continuity: Continuity::default(),
+            discontinuity_count: 0,
             evidence: ObservedMarks { saved },
             session: Session::new(session_id),
             admission: Admission::new(config.queue_capacity),
@@ -321,7 +329,7 @@ impl Core {
                 self.fetch_public_key(connection_id, call_id, token_hash, &key_name, context)
             }
             Input::Frame { slot, frame } => self.handle_frame(slot, frame, context),
-            Input::LinkReset(slot) => self.handle_link_reset(slot),
+            Input::LinkReset(slot) => self.handle_link_reset(slot, context),
             Input::ConfiguredSlots(slots) => self.replicas.set_configured_slots(slots),
             Input::JobFinished(output) => self.handle_job_output(output, context),
             Input::SignJobsFinished(receipts) => self.finish_sign_jobs(receipts, context),
@@ -470,6 +478,7 @@ impl Core {
     fn check_clocks(&mut self, context: &mut Context<'_>) {
         let time = context.time;
         let previous = std::mem::replace(&mut self.previous_time, time);
+        self.continuity.record_step(previous.monotonic, time.monotonic);
         let gap = Duration::from_millis(time.wall_ms.abs_diff(previous.wall_ms))
             .max(time.monotonic.abs_diff(previous.monotonic));
         if gap <= self.config.max_pause {
@@ -483,14 +492,29 @@ impl Core {
         self.session = Session::new(SessionId(context.generate_id(&self.session.id)));
         self.replicas.discard_replies();
         // The original may also have answered these calls, so they get no further copy (I11).
-        let problem =
-            create_unavailable_problem("this signer was paused, so the outcome is unknown");
-        self.expire_submissions(Some(problem), context);
+        self.expire_submissions(Some(create_unavailable_problem(PAUSE_CAUSE)), context);
         for slot in self.replicas.list_slots() {
             self.replicas.set_readiness(slot, Readiness::NotReady);
         }
         self.last_home_at = time.monotonic;
         self.next_heartbeat_at = time.monotonic;
+    }
+
+    /// Ends the calls that another process may have answered, unless the ledger can tell that (I11).
+    fn refuse_stale_calls(&mut self, discontinuity: Discontinuity, context: &mut Context<'_>) {
+        if is_mutant!(ResumedSignerKeepsCalls) || is_mutant!(ForgetsOperations) {
+            return;
+        }
+        self.discontinuity_count += 1;
+        let cause = match discontinuity {
+            Discontinuity::LinksLost => {
+                "this signer had lost its links to the ledger, so the outcome is unknown"
+            }
+            Discontinuity::TimeLost => PAUSE_CAUSE,
+        };
+        for call in self.submissions.remove_stale_calls(discontinuity) {
+            self.refuse(call, create_unavailable_problem(cause), context);
+        }
     }
 
     fn abandon_calls(&mut self, call_ids: &BTreeSet<CallId>, context: &mut Context<'_>) {
@@ -541,7 +565,10 @@ impl Core {
     }
 
     /// The replica gets no submission until a heartbeat's reply shows that the link is up.
-    fn handle_link_reset(&mut self, slot: Slot) {
+    fn handle_link_reset(&mut self, slot: Slot, context: &mut Context<'_>) {
+        if let Some(discontinuity) = self.continuity.record_link_reset(slot) {
+            self.refuse_stale_calls(discontinuity, context);
+        }
         self.submissions.handle_link_reset(slot);
         self.set_readiness(slot, Readiness::NotReady);
     }

@@ -39,13 +39,15 @@ pub(super) struct Replicas {
     had_majority: bool,
     heartbeats: VecDeque<SentHeartbeat>,
     next_counter: u64,
+    /// The result of `find_ledger_time_ms` at the latest reply of any replica.
+    last_ledger_time_ms: Option<u64>,
 }
 
 /// What a heartbeat reply is interpreted against.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct SentHeartbeat {
     counter: u64,
-    sent_at: Duration,
+    pub sent_at: Duration,
     pub mark: Option<Mark>,
 }
 
@@ -148,6 +150,7 @@ impl Replicas {
             replied_slots: BTreeSet::new(),
             heartbeats: VecDeque::new(),
             next_counter: first_counter,
+            last_ledger_time_ms: None,
         }
     }
 
@@ -258,6 +261,16 @@ impl Replicas {
 
     pub fn get_ledger_time_ms(&self, slot: Slot) -> u64 {
         self.get_replica(slot).ledger_time_ms
+    }
+
+    /// Call it after each heartbeat's reply.
+    pub fn record_start_time(&mut self) {
+        self.last_ledger_time_ms = self.find_ledger_time_ms();
+    }
+
+    /// Returns the start time for a call without an identity. It outlasts a silence of all replicas.
+    pub fn find_start_time_ms(&self) -> Option<u64> {
+        self.find_ledger_time_ms().or(self.last_ledger_time_ms)
     }
 
     /// Returns the ledger's time, if a ready replica has just reported it.

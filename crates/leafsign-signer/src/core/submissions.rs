@@ -12,7 +12,7 @@ use leafsign_flow::{DelayWindow, Permit, Stage, StageMetrics, TokenBucket};
 use leafsign_protocol::http::Problem;
 use leafsign_protocol::limits::MAX_BATCH_COUNT;
 use leafsign_protocol::signer::{CONGESTION_DELAY, SignRequest};
-use leafsign_protocol::{FencingToken, Slot, TokenHash};
+use leafsign_protocol::{FencingToken, Mark, Slot, TokenHash};
 
 use super::{
     Call, Client, Context, Core, CoreConfig, HEARTBEAT_INTERVAL, LEDGER_TIMEOUT,
@@ -92,6 +92,9 @@ pub(super) struct PendingRequest {
     pub step_started_at: Duration,
     /// Whether its call has no other request.
     pub is_single: bool,
+    /// The signer's mark and its count of discontinuities at the admission.
+    admitted_mark: Option<Mark>,
+    discontinuity_count: u64,
 }
 
 impl Submissions {
@@ -371,6 +374,12 @@ impl PendingRequest {
     /// Returns the time since its arrival or the previous call.
     pub fn finish_step(&mut self, now: Duration) -> Duration {
         now.saturating_sub(std::mem::replace(&mut self.step_started_at, now))
+    }
+
+    /// Returns the mark that its copies carry after a discontinuity. Another process may have got a
+    /// refusal for it, and the leader defers a copy whose mark precedes that refusal (I11).
+    fn find_pinned_mark(&self, discontinuity_count: u64) -> Option<Option<Mark>> {
+        (self.discontinuity_count < discontinuity_count).then_some(self.admitted_mark)
     }
 
     /// Returns about the bytes that the request takes on a link.

@@ -7,6 +7,7 @@ mod harness;
 mod identities;
 mod overload;
 mod queues;
+mod resumption;
 mod safety;
 mod startup;
 mod trees;

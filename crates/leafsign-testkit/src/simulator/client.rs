@@ -48,6 +48,11 @@ impl World {
         client.calls.push(RetriedCall { state, request, started_at: now, attempts: Vec::new() });
     }
 
+    /// Tells the signer that the caller of `call_id` has gone.
+    pub fn abandon_call(&mut self, signer_index: usize, call_id: CallId) {
+        self.signers[signer_index].receive_input(Input::Abandon(BTreeSet::from([call_id])));
+    }
+
     /// Returns the calls of [`Self::send_with_retries`] that have ended since this was last called.
     pub fn take_call_results(&mut self) -> Vec<CallResult> {
         std::mem::take(&mut self.workload.call_results)
@@ -67,7 +72,7 @@ impl World {
             };
             client.policy.end_call(&call.state);
             for &(index, call_id) in call.attempts.iter().flatten() {
-                self.signers[index].receive_input(Input::Abandon(BTreeSet::from([call_id])));
+                self.abandon_call(index, call_id);
             }
             self.workload.call_results.push(result);
             false

@@ -25,6 +25,7 @@ mod old_stores;
 mod prefix;
 mod regressions;
 mod resumed_commands;
+mod resumed_signers;
 mod returning_replica;
 mod reverted_leader;
 mod reviews;

@@ -98,9 +98,10 @@ impl Submissions {
     /// Removes and returns the queued calls that `is_removed` accepts, given their expiry.
     pub(super) fn remove_queued_admin_calls(
         &mut self,
-        is_removed: impl Fn(&Call, Duration) -> bool,
+        is_removed: impl Fn(&Payload, Duration) -> bool,
     ) -> Vec<Call> {
-        let is_removed = |(payload, expires_at): &(Payload, Duration)| matches!(payload, Payload::Admin { call, .. } if is_removed(call, *expires_at));
+        let is_removed =
+            |(payload, expires_at): &(Payload, Duration)| is_removed(payload, *expires_at);
         let AdminQueue { logins, others } = &mut self.admin_queue;
         let removed = [logins, others].into_iter().flat_map(|it| it.queue.remove_items(is_removed));
         removed.flat_map(|(payload, _)| payload.list_calls()).collect()

@@ -15,6 +15,7 @@ use leafsign_protocol::signer::{Shortcut, SignerCommand, SignerMessage, Submissi
 use leafsign_protocol::{FencingToken, Mark, Slot, TokenHash};
 
 use super::{PendingRequest, Submissions};
+use crate::core::continuity::Discontinuity;
 use crate::core::replicas::Replicas;
 use crate::core::session::SessionCommand;
 use crate::core::{Call, CallId, Context, Core, create_unavailable_problem};
@@ -32,11 +33,13 @@ pub(super) struct InFlight {
     /// The replicas that owe an answer to a copy.
     pub slots: BTreeSet<Slot>,
     pub copy_count: u32,
-    /// The mark in the first copy with this sequence number; later copies carry no lower one.
+    /// The lowest mark in the copies with this sequence number.
     pub sent_mark: Option<Option<Mark>>,
     pub expires_at: Duration,
     /// The longest that those replicas have reported. It may have drained by the time of the answer.
     pub max_backlog: Duration,
+    /// Since when a key creation has needed a further copy.
+    pub copy_needed_at: Option<Duration>,
 }
 
 #[derive(Clone, Debug)]
@@ -107,9 +110,20 @@ impl Submissions {
             entry.payload.is_costly()
                 && entry.payload.list_calls().iter().any(|call| call_ids.contains(&call.id))
         };
-        let queued = self.remove_queued_admin_calls(|call, _| call_ids.contains(&call.id));
+        let queued = self.remove_queued_admin_calls(|payload, _| {
+            payload.list_calls().iter().any(|call| call_ids.contains(&call.id))
+        });
         let removed = self.in_flight.extract_if(.., is_removed);
         removed.flat_map(|(_, entry)| entry.payload.list_calls()).chain(queued).collect()
+    }
+
+    /// Removes and returns the calls that could take effect after another process has answered them.
+    pub fn remove_stale_calls(&mut self, discontinuity: Discontinuity) -> Vec<Call> {
+        let is_stale = |payload: &Payload| payload.is_stale_after(discontinuity);
+        let mut calls = self.remove_queued_admin_calls(|payload, _| is_stale(payload));
+        let entries = self.in_flight.extract_if(.., |_, entry| is_stale(&entry.payload));
+        calls.extend(entries.flat_map(|(_, entry)| entry.payload.list_calls()));
+        calls
     }
 
     pub fn record_abandoned_calls(&mut self, call_ids: &BTreeSet<CallId>) {
@@ -162,6 +176,7 @@ impl Submissions {
             sent_mark: None,
             expires_at,
             max_backlog,
+            copy_needed_at: None,
         });
     }
 
@@ -251,6 +266,14 @@ impl Core {
         for (&sequence, entry) in
             submissions.in_flight.iter_mut().filter(|(_, entry)| needs_copy(entry))
         {
+            // Unlike a mark or a recorded outcome, nothing lets the ledger refuse a stale creation.
+            // A resumed signer's link can deliver it just before that link resets.
+            if entry.payload.is_costly() && entry.copy_count > 0 {
+                if !self.continuity.is_confirmed_since(*entry.copy_needed_at.get_or_insert(now)) {
+                    continue;
+                }
+                entry.copy_needed_at = None;
+            }
             let command = match &mut entry.payload {
                 Payload::Sign { requests, fencing_token, .. } => {
                     let Some(current_token) = self.session.get_fencing_token() else {
@@ -289,7 +312,8 @@ impl Core {
                     SignerCommand::CloseSession { session_id }
                 }
             };
-            entry.sent_mark.get_or_insert(mark);
+            let mark = entry.payload.find_pinned_mark(self.discontinuity_count).unwrap_or(mark);
+            entry.sent_mark = Some(entry.sent_mark.map_or(mark, |sent_mark| sent_mark.min(mark)));
             submissions.resend_count += u64::from(entry.copy_count > 0);
             entry.copy_count += 1;
             // Rounded up, so that the ledger drops the submission only after this signer has.
@@ -323,6 +347,27 @@ impl Payload {
     fn hash_arrival_times(&self) -> u64 {
         let Self::Sign { requests, .. } = self else { return 0 };
         hash_times(requests.iter().map(|pending| pending.expires_at).collect())
+    }
+
+    /// A request to sign keeps its mark instead, and the ledger has the outcome of an
+    /// admin's change by its final operation ID. It does not record a cancelled key creation, or every
+    /// refusal of the other changes.
+    fn is_stale_after(&self, discontinuity: Discontinuity) -> bool {
+        match self {
+            Self::Admin { request, needs_start_time, .. } if request.is_change() => {
+                discontinuity == Discontinuity::TimeLost
+                    || *needs_start_time
+                    || request.is_login()
+                    || request.is_self_service()
+            }
+            Self::Admin { .. } => self.is_costly(),
+            Self::Sign { .. } | Self::Session(_) => false,
+        }
+    }
+
+    fn find_pinned_mark(&self, discontinuity_count: u64) -> Option<Option<Mark>> {
+        let Self::Sign { requests, .. } = self else { return None };
+        requests.iter().filter_map(|pending| pending.find_pinned_mark(discontinuity_count)).min()
     }
 
     /// Whether a copy costs too much for a mere suspicion: each replica would build the key's trees.

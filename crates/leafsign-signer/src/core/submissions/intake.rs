@@ -64,6 +64,8 @@ impl Core {
                 may_be_bound: false,
                 step_started_at: context.time.monotonic,
                 is_single,
+                admitted_mark: self.evidence.saved.mark,
+                discontinuity_count: self.discontinuity_count,
             })
         };
         let requests = calls.into_iter().filter_map(admit).collect();
@@ -84,7 +86,8 @@ impl Core {
         let Some(call) = self.admit_call(client, token_hash, call_id, context) else { return };
         let is_slow = matches!(request, AdminRequest::CreateKey(_));
         let timeout = if is_slow { CREATE_KEY_TIMEOUT } else { LEDGER_TIMEOUT };
-        let ledger_time_ms = self.replicas.find_ledger_time_ms();
+        // A memory snapshot must repeat the same operation ID, or else drop the call (I11).
+        let ledger_time_ms = self.replicas.find_start_time_ms();
         let needs_start_time = identity.is_none() && ledger_time_ms.is_none();
         let identity = identity.unwrap_or_else(|| CallIdentity {
             started_at_ms: ledger_time_ms.unwrap_or(0),

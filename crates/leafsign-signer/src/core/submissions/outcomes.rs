@@ -11,6 +11,9 @@ use super::{InFlight, Payload, PendingRequest};
 use crate::core::evidence::MarkRaised;
 use crate::core::{Action, Binding, Call, Context, Core, Service, create_unavailable_problem};
 
+const PINNED_CAUSE: &str =
+    "this signer was paused or had lost its links, so the outcome is unknown";
+
 impl Core {
     pub(in crate::core) fn handle_applied(
         &mut self,
@@ -104,7 +107,14 @@ impl Core {
             });
             let Some((result_index, answer)) = first_match else {
                 pending.may_be_bound = true;
-                self.submissions.queue_request(pending);
+                // The leader may defer every copy with that mark.
+                let is_pinned = pending.find_pinned_mark(self.discontinuity_count).is_some();
+                match is_pinned && now >= pending.deadline {
+                    true => {
+                        self.refuse(pending.call, create_unavailable_problem(PINNED_CAUSE), context)
+                    }
+                    false => self.submissions.queue_request(pending),
+                }
                 continue;
             };
             unused_results.remove(result_index);

@@ -19,6 +19,7 @@ impl Checker {
         if let Request::Sign(request, _) = &call.request {
             let request_ids = self.request_ids.entry(request.key_name.to_string()).or_default();
             request_ids.insert(request.request_id.to_string());
+            self.final_refusals.record_attempt(request);
         }
         if let Request::Admin(request) | Request::Attempt(request, _) = &call.request
             && let AdminRequest::SetKeyFrozen { name, is_frozen: true } = request
@@ -64,6 +65,7 @@ impl Checker {
             }
             (_, Answer::Refusal(problem)) => {
                 self.count_event(&format!("refusal.{:?}", problem.code));
+                self.record_final_refusal(call, problem);
                 Ok(())
             }
             (_, Answer::Admin(AdminReply::Key(status), mark)) => {

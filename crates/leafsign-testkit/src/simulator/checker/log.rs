@@ -154,6 +154,7 @@ impl Checker {
                 Decision::Sign(batch) => {
                     for item in batch.items {
                         if let Some(leaf) = item.verdict.get_new_leaf() {
+                            self.check_not_refused(mark, &item.request_id)?;
                             let key = self.get_key(mark, item.key_index);
                             key.bound_leaves.insert(leaf);
                             key.bound_ids.insert(item.request_id.into());

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `answers` | signatures, retries, revocations and counters (P1 to P5) |
 //! | `changes` | that changes are linearizable (I11) |
+//! | `final_refusals` | that a refused request spends no leaf later (I11) |
 //! | `log` | entries, commits, cold starts and seals |
 //! | `refusals` | that a frozen or exhausted key has a cause |
 //! | `rollbacks` | which conflicts an unreported rollback of the stores explains |
@@ -11,6 +12,7 @@
 
 mod answers;
 mod changes;
+mod final_refusals;
 mod log;
 mod refusals;
 mod rollbacks;
@@ -24,6 +26,7 @@ use leafsign_lms::KeyParams;
 use leafsign_protocol::{Epoch, Mark, MessageDigest, Sectors, Slot};
 
 use self::changes::Update;
+use self::final_refusals::FinalRefusals;
 use self::rollbacks::LostBranch;
 use self::stores::StoreContents;
 use super::history::History;
@@ -78,6 +81,7 @@ pub struct Checker {
     updates: BTreeMap<u64, Update>,
     /// The request IDs that were sent for each key name.
     request_ids: BTreeMap<String, BTreeSet<String>>,
+    final_refusals: FinalRefusals,
     state_digests: BTreeMap<Mark, MessageDigest>,
     /// The same for the replica whose memory was altered.
     altered_digests: BTreeMap<Mark, MessageDigest>,
