@@ -61,7 +61,7 @@ impl LedgerState {
     }
 
     pub fn advance_clock(&mut self, wall_time_ms: u64, elapsed_us: u64) {
-        let previous_ms = self.get_expiry_time_ms();
+        let (previous_ms, approval_time) = (self.get_expiry_time_ms(), self.get_approval_time());
         self.header.clock.wall_time_ms = wall_time_ms;
         self.header.clock.elapsed_us += elapsed_us;
         let step_back_ms = self.expiry_time_ms.saturating_sub(wall_time_ms);
@@ -72,6 +72,7 @@ impl LedgerState {
             self.call_clock.advance(previous_ms, self.expiry_time_ms, elapsed_us / 1000);
             if self.expiry_time_ms < previous_ms {
                 self.tokens.login_cache.invalidate_tickets();
+                self.keep_approvals_expired(approval_time);
             }
         }
     }
@@ -318,6 +319,7 @@ impl LedgerState {
                     self.team_rates = Default::default();
                 }
                 let had_version_5 = self.header.has_version_5();
+                let had_version_6 = self.header.has_version_6();
                 if !self.header.has_version_5() && cluster_version >= 5 {
                     self.record_unhashed_trees();
                     self.header.version_4_archive_len = records.get_archive_len();
@@ -325,6 +327,9 @@ impl LedgerState {
                 self.header.cluster_version = self.header.cluster_version.max(cluster_version);
                 if self.header.has_version_5() && !had_version_5 {
                     self.start_call_clock(is_migration);
+                }
+                if self.header.has_version_6() && !had_version_6 {
+                    self.void_unbound_approvals();
                 }
             }
             Decision::AnchorPrefix(anchoring) => self.anchor_prefix(anchoring, records)?,
@@ -395,7 +400,11 @@ impl LedgerState {
         // A change can remove its own token, and a login creates it.
         let actor = credential_id.and_then(|id| self.tokens.format_actor(id));
         let created_token = event.find_created_token();
+        let may_void_changes = event.may_void_changes();
         self.apply_event(event, operation_id, credential_id, records)?;
+        if may_void_changes {
+            self.void_outdated_changes();
+        }
         effects.has_new_login =
             created_token.is_some_and(|hash| Some(hash.to_credential_id()) == credential_id);
         let operations = Arc::make_mut(&mut self.recent_operations);
@@ -472,7 +481,14 @@ impl LedgerState {
                     profile,
                 })?
             }
-            AdminEvent::CreateProfiledToken(creation) => self.create_token(*creation)?,
+            AdminEvent::CreateProfiledToken(creation) => {
+                let new_id = creation.token_hash.to_credential_id();
+                self.create_token(*creation)?;
+                // The only token that an approver creates is its own successor.
+                if let Some(old_id) = credential_id {
+                    self.controls.approvals.transfer_votes(old_id, new_id);
+                }
+            }
             AdminEvent::Control(event) => {
                 self.apply_control_event(event, credential_id, records)?
             }
@@ -489,15 +505,20 @@ impl LedgerState {
                 let team_id = self.teams.find_team(&rule.team).expect("a rule's team exists");
                 if rule.admits_approvers() {
                     self.record_approver_change(team_id)?;
+                    self.end_rule_votes(team_id, &name);
                 }
                 self.login_rules.remove_mut(&name);
                 self.tokens.remove_logins(team_id, &name);
             }
             AdminEvent::RevokeCertificates(revoked) => {
+                self.end_certificate_votes(&revoked);
                 self.revocations.add_revocations(revoked);
             }
             AdminEvent::RevokeTokens { token_hashes } => {
-                token_hashes.iter().for_each(|token_hash| self.tokens.revoke(token_hash))
+                for token_hash in &token_hashes {
+                    self.end_token_votes(token_hash, credential_id);
+                    self.tokens.revoke(token_hash);
+                }
             }
         }
         Ok(())

@@ -11,7 +11,7 @@ use leafsign_protocol::people::Person;
 use leafsign_protocol::{Refusal, TeamId, encode, is_mutant};
 use sha2::{Digest, Sha256};
 
-use super::approvals::Approval;
+use super::approvals::{Approval, Vote, VoteSource};
 use super::check::{CheckFailure, ensure};
 use super::decision::access::{
     ApprovalRequest, ApprovalTime, ControlEvent, Quorum, Requester, Subject,
@@ -125,13 +125,27 @@ impl LedgerState {
         events: impl IntoIterator<Item = &'a AdminEvent>,
     ) -> Vec<Quorum> {
         let mut counts = BTreeMap::new();
-        for key_index in events.into_iter().flat_map(|event| self.list_weakened_keys(event)) {
-            if let Some(quorum) = self.find_key_by_index(key_index).and_then(Key::find_quorum) {
-                let count = counts.entry(quorum.approver_team).or_default();
-                *count = quorum.count.max(*count);
-            }
+        for quorum in self.list_affected_keys(events).into_values() {
+            let count = counts.entry(quorum.approver_team).or_default();
+            *count = quorum.count.max(*count);
         }
         counts.into_iter().map(|(approver_team, count)| Quorum { count, approver_team }).collect()
+    }
+
+    /// Returns the keys that require approvals, and whose protection `events` would weaken.
+    pub fn list_affected_keys<'a>(
+        &self,
+        events: impl IntoIterator<Item = &'a AdminEvent>,
+    ) -> BTreeMap<KeyIndex, Quorum> {
+        let key_indexes = events.into_iter().flat_map(|event| self.list_weakened_keys(event));
+        key_indexes.filter_map(|index| Some((index, self.find_active_quorum(index)?))).collect()
+    }
+
+    /// From cluster version 6 on, a retired key needs no approvals: it cannot sign, and its approvers
+    /// may be deleted.
+    pub(super) fn find_active_quorum(&self, key_index: KeyIndex) -> Option<Quorum> {
+        let key = self.find_key_by_index(key_index)?;
+        key.find_quorum().filter(|_| !(key.is_retired() && self.header.has_version_6()))
     }
 
     /// Returns the login rules that gain power by `event`: those of a key's new approvers, or of a
@@ -149,10 +163,15 @@ impl LedgerState {
         }
     }
 
-    /// Identifies a change for its approval. A rule that is added after the approval voids it.
+    /// Identifies a change for its approval, with the rules that it empowers and, from cluster
+    /// version 6 on, the keys that it affects.
     pub fn hash_change(&self, events: &[AdminEvent]) -> [u8; 32] {
         let rules = Vec::from_iter(events.iter().map(|event| self.list_empowered_rules(event)));
-        Sha256::digest(encode(&("change", events, rules))).into()
+        let mut hasher = Sha256::new_with_prefix(encode(&("change", events, rules)));
+        if self.header.has_version_6() {
+            hasher.update(encode(&self.list_affected_keys(events)));
+        }
+        hasher.finalize().into()
     }
 
     /// Returns the approval that allows the change with `hash` under `quorum`.
@@ -177,14 +196,22 @@ impl LedgerState {
     pub(super) fn add_approval(
         &mut self,
         request: Arc<ApprovalRequest>,
+        events: Option<Arc<[AdminEvent]>>,
         credential_id: Option<u64>,
     ) -> Result<(), CheckFailure> {
         let token = self.authenticate_credential(credential_id)?;
         let is_own = token.team_id == request.team_id
             && token.find_owner() == request.requester.person.as_ref();
         ensure(is_own, CheckFailure::ForbiddenByControls)?;
+        let is_bound = match (&request.subject, &events) {
+            (Subject::Change { hash, .. }, Some(events)) => *hash == self.hash_change(events),
+            (Subject::Change { .. }, None) => !self.header.has_version_6(),
+            (Subject::Messages { .. }, events) => events.is_none(),
+        };
+        ensure(is_bound, CheckFailure::ForbiddenByControls)?;
         let now = self.get_approval_time();
-        self.controls.approvals.insert_request(request, now).or(Err(CheckFailure::DuplicateSubject))
+        let result = self.controls.approvals.insert_request(request, events, now);
+        result.or(Err(CheckFailure::DuplicateSubject))
     }
 
     pub(super) fn record_vote(
@@ -195,7 +222,12 @@ impl LedgerState {
         let token = self.authenticate_credential(credential_id)?;
         let voter = self.find_approval(token, id).and_then(|it| self.check_vote(token, it));
         let person = voter.ok().flatten().ok_or(CheckFailure::ForbiddenByControls)?.clone();
-        self.controls.approvals.get_mut(id).votes.push((person, self.header.clock.wall_time_ms));
+        let source = self.header.has_version_6().then(|| VoteSource {
+            credential_id: token.credential_id,
+            login: token.login.clone().unwrap_or_default(),
+        });
+        let vote = Vote { person, time_ms: self.header.clock.wall_time_ms, source };
+        self.controls.approvals.add_vote(id, vote);
         Ok(())
     }
 
@@ -271,8 +303,11 @@ impl LedgerState {
                         old_claims.any(|(name, pattern)| claims.get(name) != Some(pattern))
                     })
                 }
-                ControlEvent::ScheduleRetirement { key_index, .. } => vec![*key_index],
+                ControlEvent::ScheduleRetirement { key_index, .. } => {
+                    select(key_index, &|key| key.check_not_retiring().is_ok())
+                }
                 ControlEvent::RequestApproval(_)
+                | ControlEvent::RequestChangeApproval { .. }
                 | ControlEvent::Approve(_)
                 | ControlEvent::Reject(_)
                 | ControlEvent::ApplyApproved(_)

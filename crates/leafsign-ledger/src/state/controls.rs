@@ -1,5 +1,7 @@
 //! What restricts a key beyond its grants: required approvals, required claims and retirement.
 
+mod version_5;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -10,6 +12,7 @@ use leafsign_protocol::{Refusal, TeamId, is_mutant};
 use rpds::RedBlackTreeSetSync;
 use serde::{Deserialize, Serialize};
 
+pub use self::version_5::Version5Controls;
 use super::approvals::{Approvals, MessageIndex};
 use super::check::{ApplyError, CheckFailure, ensure};
 use super::decision::access::{ControlEvent, Quorum};
@@ -171,10 +174,14 @@ impl LedgerState {
         match event {
             ControlEvent::SetQuorum { key_index, quorum } => {
                 let is_valid = quorum.is_none_or(|quorum| {
+                    let is_known = |team_id| self.teams.contains(team_id);
                     quorum.count > 0
-                        && quorum.approver_team.is_some_and(|it| self.teams.contains(it))
+                        && quorum.approver_team.map_or(self.header.has_version_6(), is_known)
                 });
                 ensure(is_valid, CheckFailure::UnknownSubject)?;
+                if self.get_key_mut(key_index)?.find_quorum() != quorum {
+                    self.void_messages(key_index, "the required approvals of its key have changed");
+                }
                 self.set_quorum(key_index, quorum)?;
             }
             ControlEvent::SetGrantClaims { team_id, key_index, claims } => {
@@ -183,7 +190,12 @@ impl LedgerState {
                     false => _ = controls.grant_claims.insert(team_id, claims),
                 })?
             }
-            ControlEvent::RequestApproval(request) => self.add_approval(request, credential_id)?,
+            ControlEvent::RequestApproval(request) => {
+                self.add_approval(request, None, credential_id)?
+            }
+            ControlEvent::RequestChangeApproval { request, events } => {
+                self.add_approval(request, Some(events), credential_id)?
+            }
             ControlEvent::Approve(id) => self.record_vote(id, credential_id)?,
             ControlEvent::Reject(id) => self.record_rejection(id, credential_id)?,
             ControlEvent::ApplyApproved(events) => {
@@ -215,6 +227,7 @@ impl LedgerState {
                 self.update_controls(key_index, |controls| {
                     (controls.retirement_due_us, controls.recorded.is_retired) = (None, true);
                 })?;
+                self.void_messages(key_index, "its key is retired");
             }
             ControlEvent::DeleteTeam(team_id) => self.delete_team(team_id)?,
             ControlEvent::CacheLogin(login) => self.cache_login(*login)?,

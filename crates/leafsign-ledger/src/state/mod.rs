@@ -7,6 +7,7 @@
 
 mod apply;
 mod approval_rules;
+mod approval_validity;
 mod approvals;
 mod audit_chain;
 mod audit_head;

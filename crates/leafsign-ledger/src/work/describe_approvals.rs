@@ -58,7 +58,7 @@ pub fn describe_approval(
         required_approvals: quorum.count,
         approver_team: quorum.approver_team.map(get_team_name),
         approvals: votes
-            .map(|(person, time_ms)| VoteStatus { person: person.name.clone(), time_ms: *time_ms })
+            .map(|vote| VoteStatus { person: vote.person.name.clone(), time_ms: vote.time_ms })
             .collect(),
         rejected_by: approval.rejected_by.clone(),
         created_at_ms: created_at.wall_time_ms,

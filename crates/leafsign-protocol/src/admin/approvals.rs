@@ -81,7 +81,7 @@ pub struct ApprovalStatus {
     /// Null if only the approvers that the operator has issued count.
     pub approver_team: Option<String>,
     pub approvals: Vec<VoteStatus>,
-    /// A token's ID, and the name of its owner if it has one.
+    /// A token's ID, and the name of its owner if it has one. For a void approval, `ledger` and the cause.
     pub rejected_by: Option<String>,
     pub created_at_ms: u64,
     pub expires_at_ms: u64,

@@ -14,6 +14,8 @@ use crate::state::{
 
 /// Approvers must be able to read the whole change.
 const MAX_CHANGE_DESCRIPTION_BYTES: usize = 256 << 10;
+/// A login rule for admins affects every key that requires approvals.
+const MAX_NAMED_KEY_COUNT: usize = 100;
 
 /// Returns no event if the caller's earlier request for these messages is still unused.
 pub fn request_approval(
@@ -33,7 +35,7 @@ pub fn request_approval(
         return Ok(None);
     }
     let seconds = spec.expires_in_seconds.unwrap_or(DEFAULT_APPROVAL_SECONDS);
-    let request = create_request(state, token, subject, quorum, &spec.reason, seconds)?;
+    let request = create_request(state, token, subject, None, quorum, &spec.reason, seconds)?;
     let messages = spec.messages.iter();
     let messages = messages.map(|it| format!("{} {:?}", it.digest.to_ascii_lowercase(), it.name));
     let description = format!(
@@ -91,10 +93,13 @@ pub fn authorize_events(
     );
     if missing_quorums.is_empty() {
         for approval in quorums.iter().filter_map(|it| state.find_approved_change(hash, *it)) {
-            let names = Vec::from_iter(approval.votes.iter().map(|(person, _)| &person.name));
+            let names = Vec::from_iter(approval.votes.iter().map(|vote| &vote.person.name));
             description += &format!(", with approval {} by {names:?}", approval.request.id);
         }
         return Ok(vec![(AdminEvent::Control(ControlEvent::ApplyApproved(events)), description)]);
+    }
+    if state.header.has_version_6() {
+        description += &describe_affected_keys(state, &events);
     }
     for rule in events.iter().flat_map(|event| state.list_empowered_rules(event)) {
         description += &format!("; this trusts {}", describe_rule(rule));
@@ -107,7 +112,7 @@ pub fn authorize_events(
     }
     let mut pending = Vec::new();
     for quorum in missing_quorums {
-        let id = request_change(entry, operation_id, token_hash, hash, &description, quorum)?;
+        let id = request_change(entry, operation_id, token_hash, &events, &description, quorum)?;
         let teams = &entry.get_state().teams;
         let team = quorum.approver_team.map_or(ADMIN_TEAM, |team_id| &teams.get(team_id).name);
         pending.push(format!("approval {id} by {} approvers of team {team}", quorum.count));
@@ -115,24 +120,39 @@ pub fn authorize_events(
     Err(Refusal::ChangeApprovalPending(pending.join(" and ")))
 }
 
+fn describe_affected_keys(state: &LedgerState, events: &[AdminEvent]) -> String {
+    let keys = state.list_affected_keys(events);
+    let names = keys.keys().map(|key_index| state.get_key(*key_index).identity.name.as_str());
+    let names = Vec::from_iter(names.take(MAX_NAMED_KEY_COUNT)).join(", ");
+    match keys.len().saturating_sub(MAX_NAMED_KEY_COUNT) {
+        0 => format!("; this affects the keys [{names}]"),
+        omitted_count => format!("; this affects the keys [{names}] and {omitted_count} more"),
+    }
+}
+
 /// Returns the ID of the open approval of a change, which it requests if there is none.
 fn request_change(
     entry: &mut EntryBuilder,
     operation_id: u128,
     token_hash: &TokenHash,
-    hash: [u8; 32],
+    events: &[AdminEvent],
     change: &str,
     quorum: Quorum,
 ) -> Result<ApprovalId, Refusal> {
     let state = entry.get_state();
     let token = state.authenticate_admin(token_hash)?;
-    let subject = Subject::Change { hash, description: change.into() };
+    let subject = Subject::Change { hash: state.hash_change(events), description: change.into() };
     if let Some(approval) = find_reusable(state, token, &subject, quorum) {
         return Ok(approval.request.id);
     }
-    let request = create_request(state, token, subject, quorum, "", DEFAULT_APPROVAL_SECONDS)?;
+    let events = state.header.has_version_6().then_some(events);
+    let request =
+        create_request(state, token, subject, events, quorum, "", DEFAULT_APPROVAL_SECONDS)?;
     let id = request.id;
-    let event = AdminEvent::Control(ControlEvent::RequestApproval(request));
+    let event = AdminEvent::Control(match events {
+        Some(events) => ControlEvent::RequestChangeApproval { request, events: events.into() },
+        None => ControlEvent::RequestApproval(request),
+    });
     // Under the call's own operation ID, a copy of the refused call would count as applied.
     let derived_id = derive_id(&(operation_id, id));
     let description = format!("request approval {id} to {change}");
@@ -154,6 +174,7 @@ fn create_request(
     state: &LedgerState,
     token: &Token,
     subject: Subject,
+    events: Option<&[AdminEvent]>,
     quorum: Quorum,
     reason: &str,
     lifetime_seconds: u64,
@@ -175,6 +196,6 @@ fn create_request(
         // This entry has requested and ended the same approval. The signer submits the call again.
         return Err(Refusal::TreeNotReady);
     }
-    state.controls.approvals.list_displaced(&request, created_at)?;
+    state.controls.approvals.list_displaced(&request, events, created_at)?;
     Ok(Arc::new(request))
 }

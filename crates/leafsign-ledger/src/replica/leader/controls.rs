@@ -87,7 +87,9 @@ pub fn update_quorum(
             return Err(Refusal::InvalidRequest(cause.into()));
         }
         (Some(team), _) => Some(state.teams.find_team(team)?),
-        (None, Some(old)) if old.count == count => old.approver_team,
+        (None, Some(old)) if old.count == count || state.header.has_version_6() => {
+            old.approver_team
+        }
         (None, old) => old.and_then(|it| it.approver_team).or(Some(ADMIN_TEAM_ID)),
     };
     let quorum = (count > 0).then_some(Quorum { count, approver_team });

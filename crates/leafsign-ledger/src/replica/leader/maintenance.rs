@@ -41,7 +41,10 @@ impl KeySweep {
 
 pub fn remove_expired_tokens(entry: &mut EntryBuilder) {
     let max_expiry_ms = entry.get_now().wall_time_ms.saturating_sub(EXPIRED_TOKEN_RETENTION_MS);
-    let expired = entry.get_state().tokens.list_expired(max_expiry_ms);
+    let state = entry.get_state();
+    // A token stays while its revocation would end a vote.
+    let expired = state.tokens.list_expired(max_expiry_ms);
+    let expired = expired.filter(|token_hash| !state.has_open_vote(token_hash.to_credential_id()));
     let token_hashes: Vec<_> = expired.take(MAX_REMOVED_TOKEN_COUNT).collect();
     if !token_hashes.is_empty() {
         entry.decide(Decision::RemoveTokens { token_hashes });

@@ -1,5 +1,6 @@
 //! The leader's policy. A second state applies each decision, and must refuse none.
 
+mod approvals;
 mod late_copies;
 mod logins;
 mod refused_changes;

@@ -249,13 +249,14 @@ pub fn revoke_team_token(
     Ok((event, format!("revoke token {id} of team {team}, if that is an evicted login")))
 }
 
-/// The last admin token can be revoked too, since the operator can issue another.
+/// The last admin token can be revoked too, since the operator can issue another. A token that has
+/// revoked itself can be revoked again, to end its votes.
 fn revoke_token(state: &LedgerState, team: &str, id: &str) -> Result<Event, Refusal> {
     // A refusal goes to the log, and must not quote an `id` that is the token itself.
     CredentialId::parse(id)?;
     let (&token_hash, _) = (state.tokens)
         .find_by_id(state.teams.find_team(team)?, id)
-        .filter(|(_, token)| !token.is_revoked)
+        .filter(|(_, token)| !token.is_revoked || state.has_open_vote(token.credential_id))
         .ok_or_else(|| Refusal::NotFound(format!("token {id:?} of team {team:?}")))?;
     let description = format!("revoke token {} of team {team}", token_hash.to_token_id());
     Ok((AdminEvent::RevokeTokens { token_hashes: vec![token_hash] }, description))

@@ -47,6 +47,11 @@ pub enum ControlEvent {
         team_id: TeamId,
         credential_id: u64,
     },
+    /// From cluster version 6 on, it replaces `RequestApproval` for a [`Subject::Change`].
+    RequestChangeApproval {
+        request: Arc<ApprovalRequest>,
+        events: Arc<[AdminEvent]>,
+    },
 }
 
 /// A job's token that enters the cache of logins, for the first time or again.

@@ -14,9 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::consensus::Members;
 use crate::reservations::RecordedSectors;
+use crate::state::controls::Version5Controls;
 use crate::state::{
-    AcceptedLosses, AcceptedMark, CallClock, CeilingId, CertificateHashes, ChunkedVec, Controls,
-    HashedMap, Header, History, KeyIndex, KeyRotation, LeafHashes, LedgerClock, LedgerState,
+    AcceptedLosses, AcceptedMark, CallClock, CeilingId, CertificateHashes, ChunkedVec, HashedMap,
+    Header, History, KeyIndex, KeyRotation, LeafHashes, LedgerClock, LedgerState,
     LoggedRevocations, LoginRules, OpenContexts, Operations, PendingAuditHead, PrefixAnchor,
     RecoveryState, ReplicaChangeState, Seal, Sessions, SharedKey, StoreState, TeamRates, Teams,
     Tokens, TreeBlocks,
@@ -40,7 +41,7 @@ pub struct Version5State {
     team_rates: TeamRates,
     tokens: Tokens,
     login_rules: LoginRules,
-    controls: Controls,
+    controls: Version5Controls,
     revocations: LoggedRevocations,
     expiry_time_ms: u64,
     operations: Operations,
@@ -106,7 +107,7 @@ impl From<LedgerState> for Version5State {
             team_rates: state.team_rates,
             tokens: state.tokens,
             login_rules: state.login_rules,
-            controls: state.controls,
+            controls: state.controls.into(),
             revocations: state.revocations,
             expiry_time_ms: state.expiry_time_ms,
             operations: state.operations,
@@ -146,7 +147,7 @@ impl From<Version5State> for LedgerState {
             team_rates: layout.team_rates,
             tokens: layout.tokens,
             login_rules: layout.login_rules,
-            controls: layout.controls,
+            controls: layout.controls.into(),
             revocations: layout.revocations,
             expiry_time_ms: layout.expiry_time_ms,
             operations: layout.operations,

@@ -153,7 +153,18 @@ impl Fixture {
         })];
         let subject =
             Subject::Change { hash: self.state.hash_change(&events), description: "retire".into() };
-        self.request_approval(subject, &[ALICE, BOB]);
+        let (id, unbound_request) = self.create_request(subject);
+        let Decision::Change(change) = &unbound_request[0] else { unreachable!() };
+        let AdminEvent::Control(ControlEvent::RequestApproval(request)) = change.event.clone()
+        else {
+            unreachable!()
+        };
+        self.assert_refused(unbound_request);
+        let event = ControlEvent::RequestChangeApproval { request, events: events.clone().into() };
+        self.apply_valid(create_control(ADMIN_TOKEN, event));
+        for voter in [ALICE, BOB] {
+            self.apply_valid(create_control(voter, ControlEvent::Approve(id)));
+        }
         self.apply_valid(create_control(ADMIN_TOKEN, ControlEvent::ApplyApproved(events)));
         self.advance_time(1000);
         self.apply_valid(create_control(ADMIN_TOKEN, ControlEvent::Retire(KEY)));

@@ -5,6 +5,7 @@ mod fixture;
 mod people;
 mod provider;
 mod retirement;
+mod rollover;
 
 use leafsign_testkit::cluster::{Process, wait_until};
 use reqwest::Version;
