@@ -50,6 +50,16 @@ pub async fn find_token_team(client: &Client, id: &str) -> anyhow::Result<String
         .buffer_unordered(CONCURRENT_TEAM_COUNT)
         .try_filter_map(|team| std::future::ready(Ok(team)));
     let team = results.try_next().await?;
+    if team.is_none() {
+        // The ledger's refusal names the successor of a rotated token.
+        match client.revoke_token(ADMIN_TEAM, id).await {
+            Err(error) if error.get_code() == Some(ErrorCode::InvalidRequest) => {
+                return Err(error.into());
+            }
+            Ok(()) => anyhow::bail!("token {id} was revoked already; its votes have now ended too"),
+            Err(_) => {}
+        }
+    }
     team.with_context(|| format!("no team has token {id}: it is unknown, expired or revoked. For a login of the last hour, name its TEAM"))
 }
 

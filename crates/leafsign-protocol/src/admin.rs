@@ -549,7 +549,7 @@ pub struct GrantQuota {
 }
 
 /// A token without its secret. Times are Unix milliseconds.
-#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self")]
 pub struct TokenStatus {
     pub id: String,

@@ -1,6 +1,6 @@
 //! OIDC login: the rules that map a verified ID token to a team.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -193,12 +193,36 @@ impl LoginRule {
         self.role == Some(TokenRole::Approver)
     }
 
-    /// Returns `iss`, `sub`, the rule's claims, and as many descriptive ones as fit.
-    pub fn select_recorded_claims(&self, login: &Login) -> Result<Attributes, Refusal> {
+    /// Returns the elements of the array `name` that match this rule's pattern for that claim.
+    fn list_matching_elements<'a>(&self, login: &'a Login, name: &str) -> Vec<&'a str> {
+        let Some(pattern) = self.claims.get(name).filter(|_| self.role.is_some()) else {
+            return Vec::new();
+        };
+        let array = login.claims.get(&format!("{name}{ARRAY_SUFFIX}")).unwrap_or_default();
+        array.lines().filter(|value| matches_pattern(pattern, value)).collect()
+    }
+
+    /// Returns `iss`, `sub` and the rule's claims. As far as they fit, it adds the claims of
+    /// `other_rules`, which match `login` too, and the descriptive ones.
+    ///
+    /// Of an array it records the first matching element. If several match, it also records those
+    /// under the name with [`ARRAY_SUFFIX`].
+    pub fn select_recorded_claims(
+        &self,
+        login: &Login,
+        other_rules: &[&Self],
+    ) -> Result<Attributes, Refusal> {
+        let list_elements = |name: &str| {
+            let rules = [self].into_iter().chain(other_rules.iter().copied());
+            Vec::from_iter(rules.flat_map(|rule| rule.list_matching_elements(login, name)))
+        };
         let claims = Vec::from_iter(login.claims.list_pairs());
-        let find_claim = |name| {
-            let (_, value) = claims.iter().find(|claim| claim.0 == str::as_bytes(name))?;
-            Some((name, str::from_utf8(value).ok()?))
+        let find_claim = |name: &str| {
+            let value = match claims.iter().find(|claim| claim.0 == name.as_bytes()) {
+                Some((_, value)) => str::from_utf8(value).ok()?,
+                None => list_elements(name).first()?,
+            };
+            Some((name.to_owned(), value.to_owned()))
         };
         let required = ["iss", "sub"].into_iter().chain(self.claims.keys().map(String::as_str));
         let mut selected = BTreeMap::from_iter(required.filter_map(find_claim));
@@ -213,8 +237,16 @@ impl LoginRule {
                 self.name
             )));
         }
-        for (name, value) in DESCRIPTIVE_CLAIMS.into_iter().filter_map(find_claim) {
-            let extended_count = byte_count + Attributes::count_pair_bytes(name, value);
+        let rules = other_rules.iter().copied().chain([self]);
+        let names =
+            BTreeSet::from_iter(rules.flat_map(|rule| rule.claims.keys().map(String::as_str)));
+        let arrays = names.iter().filter_map(|name| {
+            let elements = Vec::from_iter(BTreeSet::from_iter(list_elements(name)));
+            (elements.len() > 1).then(|| (format!("{name}{ARRAY_SUFFIX}"), elements.join("\n")))
+        });
+        let optional = names.iter().copied().filter_map(find_claim).chain(arrays);
+        for (name, value) in optional.chain(DESCRIPTIVE_CLAIMS.into_iter().filter_map(find_claim)) {
+            let extended_count = byte_count + Attributes::count_pair_bytes(&name, &value);
             if extended_count <= max_bytes && selected.insert(name, value).is_none() {
                 byte_count = extended_count;
             }
@@ -381,8 +413,8 @@ mod tests {
             token_hash: TokenHash::default(),
             role: None,
         };
-        let recorded = create_rule("i", "sub", "s").select_recorded_claims(&login).unwrap();
+        let recorded = create_rule("i", "sub", "s").select_recorded_claims(&login, &[]).unwrap();
         assert!(recorded.iter().eq([("iss", "i"), ("sha", "1"), ("sub", "s")]));
-        assert!(create_rule("i", "ref", "a*").select_recorded_claims(&login).is_err());
+        assert!(create_rule("i", "ref", "a*").select_recorded_claims(&login, &[]).is_err());
     }
 }

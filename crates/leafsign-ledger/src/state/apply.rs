@@ -14,7 +14,7 @@ use super::effects::{Effects, Reply};
 use super::limits::truncate_description;
 use super::records::{BlobKind, Records};
 use super::slice::TreeSlice;
-use super::{Key, KeyIndex, LedgerState, Session, Team, TokenCreation, TokenProfile};
+use super::{ControlEvent, Key, KeyIndex, LedgerState, Session, Team, TokenCreation, TokenProfile};
 use crate::consensus::Entry;
 use crate::storage::{MAX_BLOB_LEN, StorageError};
 
@@ -400,6 +400,8 @@ impl LedgerState {
         // A change can remove its own token, and a login creates it.
         let actor = credential_id.and_then(|id| self.tokens.format_actor(id));
         let created_token = event.find_created_token();
+        let is_by_ledger = self.header.has_version_6()
+            && matches!(event, AdminEvent::Control(ControlEvent::Retire(_)));
         let may_void_changes = event.may_void_changes();
         self.apply_event(event, operation_id, credential_id, records)?;
         if may_void_changes {
@@ -410,9 +412,12 @@ impl LedgerState {
         let operations = Arc::make_mut(&mut self.recent_operations);
         operations.truncate(RECENT_OPERATION_COUNT - 1);
         operations.push_front((operation_id, credential_id.unwrap_or(0)));
-        let actor = credential_id.map_or("operator".into(), |id| {
-            actor.or_else(|| self.tokens.format_actor(id)).unwrap_or_else(|| format_token_id(id))
-        });
+        let actor =
+            credential_id.map_or(if is_by_ledger { "ledger" } else { "operator" }.into(), |id| {
+                actor
+                    .or_else(|| self.tokens.format_actor(id))
+                    .unwrap_or_else(|| format_token_id(id))
+            });
         Ok(self.record_action(actor, description, records)?)
     }
 
@@ -481,16 +486,9 @@ impl LedgerState {
                     profile,
                 })?
             }
-            AdminEvent::CreateProfiledToken(creation) => {
-                let new_id = creation.token_hash.to_credential_id();
-                self.create_token(*creation)?;
-                // The only token that an approver creates is its own successor.
-                if let Some(old_id) = credential_id {
-                    self.controls.approvals.transfer_votes(old_id, new_id);
-                }
-            }
+            AdminEvent::CreateProfiledToken(creation) => self.create_token(*creation)?,
             AdminEvent::Control(event) => {
-                self.apply_control_event(event, credential_id, records)?
+                self.apply_control_event(event, operation_id, credential_id, records)?
             }
             AdminEvent::SetLoginRule(rule) => {
                 let team_id =
@@ -498,6 +496,7 @@ impl LedgerState {
                 if rule.admits_approvers() {
                     self.record_approver_change(team_id)?;
                 }
+                self.tokens.guards.enable_rule(&rule.name);
                 self.login_rules.insert_mut(rule.name.clone(), rule);
             }
             AdminEvent::DeleteLoginRule { name } => {
@@ -507,7 +506,7 @@ impl LedgerState {
                     self.record_approver_change(team_id)?;
                     self.end_rule_votes(team_id, &name);
                 }
-                self.login_rules.remove_mut(&name);
+                self.remove_login_rule(&name);
                 self.tokens.remove_logins(team_id, &name);
             }
             AdminEvent::RevokeCertificates(revoked) => {

@@ -314,6 +314,7 @@ impl LedgerState {
                 | ControlEvent::CancelRetirement(_)
                 | ControlEvent::Retire(_)
                 | ControlEvent::CacheLogin(_)
+                | ControlEvent::CreateSuccessor(_)
                 | ControlEvent::RevokeEvictedLogin { .. }
                 | ControlEvent::DeleteTeam(_) => Vec::new(),
             },

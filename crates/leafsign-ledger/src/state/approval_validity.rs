@@ -21,6 +21,7 @@ impl AdminEvent {
                 | Self::RevokeTokens { .. }
                 | Self::Control(
                     ControlEvent::CacheLogin(_)
+                        | ControlEvent::CreateSuccessor(_)
                         | ControlEvent::RevokeEvictedLogin { .. }
                         | ControlEvent::RequestApproval(_)
                         | ControlEvent::RequestChangeApproval { .. }

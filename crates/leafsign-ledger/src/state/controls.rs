@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use compact_str::CompactString;
 use leafsign_protocol::admin::TokenRole;
-use leafsign_protocol::login::{ClaimPatterns, matches_pattern};
+use leafsign_protocol::login::{ARRAY_SUFFIX, ClaimPatterns, matches_pattern};
 use leafsign_protocol::{Refusal, TeamId, is_mutant};
 use rpds::RedBlackTreeSetSync;
 use serde::{Deserialize, Serialize};
@@ -113,10 +113,18 @@ impl LedgerState {
     ) -> Result<(), Refusal> {
         let Some(patterns) = key.find_grant_claims(team_id) else { return Ok(()) };
         let login = self.tokens.find_login(team_id, credential_id);
-        let find_claim = |name| login?.claims.get(name);
+        // A static token's record has its owner as a claim, which no login has verified.
+        let has_version_6 = self.header.has_version_6();
+        let login = login.filter(|login| !(has_version_6 && login.rule_name.is_empty()));
+        let find_claim = |name: &str| login?.claims.get(name);
         let mut patterns = patterns.iter();
         match patterns.find(|(name, pattern)| {
-            !find_claim(name).is_some_and(|it| matches_pattern(pattern, it))
+            let is_match = |value| matches_pattern(pattern, value);
+            let has_element = || {
+                find_claim(&format!("{name}{ARRAY_SUFFIX}"))
+                    .is_some_and(|it| it.lines().any(is_match))
+            };
+            !(find_claim(name).is_some_and(is_match) || has_version_6 && has_element())
         }) {
             None => Ok(()),
             Some((name, pattern)) => Err(Refusal::Forbidden(format!(
@@ -167,6 +175,7 @@ impl LedgerState {
     pub(super) fn apply_control_event(
         &mut self,
         event: ControlEvent,
+        operation_id: u128,
         credential_id: Option<u64>,
         records: &mut Records<'_>,
     ) -> Result<(), ApplyError> {
@@ -230,7 +239,14 @@ impl LedgerState {
                 self.void_messages(key_index, "its key is retired");
             }
             ControlEvent::DeleteTeam(team_id) => self.delete_team(team_id)?,
-            ControlEvent::CacheLogin(login) => self.cache_login(*login)?,
+            ControlEvent::CacheLogin(login) => {
+                let rule_name = login.login.rule_name.clone();
+                self.cache_login(*login)?;
+                self.record_cached_login(&rule_name, operation_id);
+            }
+            ControlEvent::CreateSuccessor(creation) => {
+                self.create_successor(*creation, credential_id)?
+            }
             ControlEvent::RevokeEvictedLogin { team_id, credential_id } => {
                 self.revoke_evicted_login(team_id, credential_id)?
             }

@@ -535,7 +535,10 @@ impl AdminEvent {
             Self::RevokeCertificates(_) => 4,
             Self::SetLoginRule(rule) if rule.role.is_some() => 5,
             Self::SetLoginRule(_) => 0,
-            Self::Control(access::ControlEvent::RequestChangeApproval { .. }) => 6,
+            Self::Control(
+                access::ControlEvent::RequestChangeApproval { .. }
+                | access::ControlEvent::CreateSuccessor(_),
+            ) => 6,
             Self::CreateProfiledToken(_) | Self::Control(_) => 5,
             Self::SetKeyRate { .. } | Self::ImportKey { .. } | Self::SetPrebuiltLeaves { .. } => 5,
         }

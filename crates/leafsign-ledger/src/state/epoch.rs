@@ -196,6 +196,7 @@ impl LedgerState {
         let replaced: Vec<_> =
             self.tokens.list_for_team(ADMIN_TEAM_ID, None).map(|(hash, _)| *hash).collect();
         replaced.iter().for_each(|hash| self.tokens.revoke(hash));
+        self.disable_admin_rules();
         let token = Token::new(&token_hash, ADMIN_TEAM_ID, self.header.clock.wall_time_ms, None);
         self.tokens.insert(token_hash, token);
     }

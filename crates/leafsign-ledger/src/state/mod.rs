@@ -105,7 +105,7 @@ pub use self::revocations::LoggedRevocations;
 pub use self::sector_state::SectorState;
 pub use self::slice::{SliceLayout, TreeSlice};
 pub use self::teams::{ADMIN_TEAM_ID, Team, Teams};
-pub use self::tokens::{LoginTicket, Token, TokenKind, Tokens};
+pub use self::tokens::{LOGIN_LIFETIME_MS, LoginTicket, Token, TokenKind, Tokens};
 pub use self::tree_blocks::{TreeBlock, TreeBlocks, TreeLocation};
 use self::version_4_recovery::{Receipt, Version4Recovery};
 use crate::ReplicaError;

@@ -24,7 +24,7 @@ impl LedgerState {
         ensure(is_user_team, CheckFailure::UnknownSubject)?;
         self.check_team_deletion(team_id).or(Err(CheckFailure::ForbiddenByControls))?;
         for name in Vec::from_iter(self.list_team_rules(team_id).map(|rule| rule.name.clone())) {
-            self.login_rules.remove_mut(&name);
+            self.remove_login_rule(&name);
         }
         for key_index in Vec::from_iter(self.controls.list_key_indexes()) {
             if self.get_key(key_index).find_grant_claims(team_id).is_some() {

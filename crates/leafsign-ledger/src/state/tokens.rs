@@ -1,12 +1,14 @@
 //! Bearer tokens, and the authorization of requests.
 
 mod login_cache;
+mod login_guards;
 
 use std::ops::Bound;
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
 use leafsign_protocol::admin::TokenRole;
+use leafsign_protocol::operation::derive_id;
 use leafsign_protocol::people::{PERSON_CLAIM, Person};
 use leafsign_protocol::{Attributes, Refusal, TeamId, TokenHash, format_token_id};
 use rpds::{HashTrieMapSync, RedBlackTreeMapSync, RedBlackTreeSetSync};
@@ -15,11 +17,15 @@ use smallvec::SmallVec;
 
 pub use self::login_cache::LoginTicket;
 use self::login_cache::{LoginCache, create_tombstone_hash};
+use self::login_guards::LoginGuards;
 use super::LedgerState;
 use super::check::{CheckFailure, ensure};
 use super::decision::access::{TokenCreation, TokenProfile};
 use super::decision::{KeyIndex, TokenLogin};
 use super::teams::ADMIN_TEAM_ID;
+
+/// The lifetime of each token that a login issues.
+pub const LOGIN_LIFETIME_MS: u64 = 3_600_000;
 
 /// A lookup passes 3 or 4 levels, where a tree of tokens has 18. Nothing may depend on its order.
 type HashTrie<K, V> = HashTrieMapSync<K, V, FixedState>;
@@ -40,7 +46,12 @@ pub struct Tokens {
     counts: RedBlackTreeMapSync<(TeamId, TokenKind), usize>,
     /// The tokens of all teams that are a [`TokenKind::JobLogin`] or a [`TokenKind::RevokedLogin`].
     total_login_count: usize,
+    /// The tokens that are a [`TokenKind::PersonLogin`], by team and by each of [`list_person_ids`].
+    person_counts: RedBlackTreeMapSync<(TeamId, u128), usize>,
     pub login_cache: LoginCache,
+    pub guards: LoginGuards,
+    /// By credential ID, the token that has replaced a rotated one, from cluster version 6 on.
+    successors: RedBlackTreeMapSync<u64, TokenHash>,
     /// By [`Token::cache_sequence`].
     cached_hashes: RedBlackTreeMapSync<u64, TokenHash>,
     /// By their expiry, the tokens that are removed some time after it.
@@ -49,6 +60,9 @@ pub struct Tokens {
 
 /// The encoding of [`Tokens`] before cluster version 5, which has no profiles.
 pub struct Version4Tokens(pub Tokens);
+
+/// The encoding of [`Tokens`] at cluster version 5, which has no guards and no successors.
+pub struct Version5Tokens(pub Tokens);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Token {
@@ -73,9 +87,9 @@ pub struct Token {
 /// Each kind has its own limit.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub enum TokenKind {
-    /// No OIDC login has created it.
+    /// No OIDC login has issued it.
     Static,
-    PersonLogin,
+    PersonLogin(TokenRole),
     /// A job's login that is neither cached nor revoked.
     JobLogin,
     RevokedLogin,
@@ -107,8 +121,8 @@ impl Token {
 
     pub fn get_kind(&self) -> TokenKind {
         match self {
-            _ if !self.has_oidc_login() => TokenKind::Static,
-            _ if self.find_owner().is_some() => TokenKind::PersonLogin,
+            _ if !self.is_login() => TokenKind::Static,
+            _ if self.find_owner().is_some() => TokenKind::PersonLogin(self.role),
             Self { is_revoked: true, .. } => TokenKind::RevokedLogin,
             Self { cache_sequence: Some(_), .. } => TokenKind::CachedLogin,
             _ => TokenKind::JobLogin,
@@ -122,6 +136,14 @@ impl Token {
     /// Returns whether an OIDC login has created this token, or the admin token that has created it.
     pub fn has_oidc_login(&self) -> bool {
         self.login.as_ref().is_some_and(|login| !login.is_from_operator())
+    }
+
+    /// Returns whether an OIDC login has issued this token. An admin token that a person has created
+    /// has that person's login too, and counts as one only if it has a login's lifetime.
+    pub fn is_login(&self) -> bool {
+        let login_expiry_ms = self.created_at_ms.saturating_add(LOGIN_LIFETIME_MS);
+        self.has_oidc_login()
+            && (self.find_owner().is_none() || self.expires_at_ms == Some(login_expiry_ms))
     }
 
     /// Returns the token's ID, and after a space the name of its owner if it has one.
@@ -222,6 +244,22 @@ impl Tokens {
         self.counts.get(&(team_id, kind)).copied().unwrap_or(0)
     }
 
+    /// Counts the logins to `team_id` under the name or the subject of `person`, whichever has more.
+    pub fn count_person_logins(&self, team_id: TeamId, person: &Person) -> usize {
+        let counts =
+            list_person_ids(person).filter_map(|id| self.person_counts.get(&(team_id, id)));
+        counts.copied().max().unwrap_or(0)
+    }
+
+    /// Returns the unrevoked token into which rotations have turned `credential_id`.
+    pub fn find_last_successor(&self, credential_id: u64) -> Option<&Token> {
+        let find_next = |id| self.get(self.successors.get(&id)?);
+        let chain =
+            std::iter::successors(find_next(credential_id), |it| find_next(it.credential_id));
+        // A removed token's secret can be used again, so the chain may have a cycle.
+        chain.take(self.successors.size()).find(|token| !token.is_revoked)
+    }
+
     pub fn count_all_logins(&self) -> usize {
         self.total_login_count
     }
@@ -250,7 +288,7 @@ impl Tokens {
     }
 
     pub fn insert(&mut self, token_hash: TokenHash, token: Token) {
-        self.remove(&token_hash);
+        self.remove_indexed(&token_hash);
         self.hashes_by_id.insert_mut((token.team_id, token.credential_id), token_hash);
         // A job may revoke its login when it ends, and that must not grow the state.
         let is_removable = !token.is_revoked || token.has_oidc_login();
@@ -278,6 +316,13 @@ impl Tokens {
     }
 
     pub(super) fn remove(&mut self, token_hash: &TokenHash) {
+        if let Some(credential_id) = self.get(token_hash).map(|token| token.credential_id) {
+            self.successors.remove_mut(&credential_id);
+        }
+        self.remove_indexed(token_hash);
+    }
+
+    fn remove_indexed(&mut self, token_hash: &TokenHash) {
         if let Some(token) = self.get(token_hash).cloned() {
             self.hashes_by_id.remove_mut(&(token.team_id, token.credential_id));
             self.logins.remove_mut(&(token.team_id, token.credential_id));
@@ -323,28 +368,54 @@ impl Tokens {
         if let TokenKind::JobLogin | TokenKind::RevokedLogin = kind {
             self.total_login_count = update(self.total_login_count);
         }
+        let person = token.find_owner().filter(|_| matches!(kind, TokenKind::PersonLogin(_)));
+        for key in person.into_iter().flat_map(list_person_ids).map(|id| (team_id, id)) {
+            match update(self.person_counts.get(&key).copied().unwrap_or(0)) {
+                0 => _ = self.person_counts.remove_mut(&key),
+                count => self.person_counts.insert_mut(key, count),
+            }
+        }
     }
+}
+
+/// Two people are the same if they share one of these; see [`Person::is_same_person`].
+fn list_person_ids(person: &Person) -> impl Iterator<Item = u128> + use<> {
+    [derive_id(&person.name.to_lowercase())].into_iter().chain(person.subject)
 }
 
 impl Serialize for Tokens {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let tokens = self
-            .list_sorted()
-            .into_iter()
-            .map(|(hash, token)| (hash, token, &token.profile, token.cache_sequence));
-        (Vec::from_iter(tokens), &self.login_cache).serialize(serializer)
+        (Version5Tokens(self.clone()), &self.guards, &self.successors).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Tokens {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (Version5Tokens(tokens), guards, successors) = Deserialize::deserialize(deserializer)?;
+        Ok(Self { guards, successors, ..tokens })
+    }
+}
+
+impl Serialize for Version5Tokens {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let tokens = self
+            .0
+            .list_sorted()
+            .into_iter()
+            .map(|(hash, token)| (hash, token, &token.profile, token.cache_sequence));
+        (Vec::from_iter(tokens), &self.0.login_cache).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Version5Tokens {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (entries, login_cache): (Vec<(_, Token, _, _)>, _) =
             Deserialize::deserialize(deserializer)?;
-        let mut tokens = Self { login_cache, ..Self::default() };
+        let mut tokens = Tokens { login_cache, ..Tokens::default() };
         for (token_hash, token, profile, cache_sequence) in entries {
             tokens.insert(token_hash, Token { profile, cache_sequence, ..token });
         }
-        Ok(tokens)
+        Ok(Self(tokens))
     }
 }
 
@@ -382,6 +453,20 @@ impl LedgerState {
         Ok(())
     }
 
+    /// Creates the token that replaces `old_id`, and so takes over its votes.
+    pub(super) fn create_successor(
+        &mut self,
+        creation: TokenCreation,
+        old_id: Option<u64>,
+    ) -> Result<(), CheckFailure> {
+        let (old_id, token_hash) =
+            (old_id.ok_or(CheckFailure::UnknownSubject)?, creation.token_hash);
+        self.create_token(creation)?;
+        self.tokens.successors.insert_mut(old_id, token_hash);
+        self.controls.approvals.transfer_votes(old_id, token_hash.to_credential_id());
+        Ok(())
+    }
+
     /// Returns whether the operator, or a rule for the approvers of its team, has issued `token`.
     fn is_approver_source(&self, token: &Token) -> bool {
         token.login.as_ref().is_some_and(|login| {
@@ -395,14 +480,19 @@ impl LedgerState {
     ///
     /// The lookup compares SHA-256 hashes, so its timing reveals nothing about any token's text.
     pub fn authenticate(&self, token_hash: &TokenHash) -> Result<&Token, Refusal> {
+        let token = self.find_valid_token(token_hash).ok_or(Refusal::Unauthenticated)?;
+        self.check_active(token.team_id).map(|()| token)
+    }
+
+    /// Returns a valid token, whose team may be suspended.
+    pub fn find_valid_token(&self, token_hash: &TokenHash) -> Option<&Token> {
         let is_valid = |token: &&Token| {
             let wall_time_ms = self.get_expiry_time_ms();
             !token.is_revoked
                 && !self.tokens.login_cache.is_evicted(token)
                 && token.expires_at_ms.is_none_or(|expiry| wall_time_ms < expiry)
         };
-        let token = self.tokens.get(token_hash).filter(is_valid).ok_or(Refusal::Unauthenticated)?;
-        self.check_active(token.team_id).map(|()| token)
+        self.tokens.get(token_hash).filter(is_valid)
     }
 
     pub fn check_active(&self, team_id: TeamId) -> Result<(), Refusal> {

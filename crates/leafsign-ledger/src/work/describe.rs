@@ -10,6 +10,7 @@ use std::sync::Arc;
 use leafsign_protocol::admin::approvals::ApprovalId;
 use leafsign_protocol::admin::{
     AdminReply, AdminRequest, KeyPage, KeyState, KeyStatus, Page, PageRequest, TeamStatus,
+    TokenStatus,
 };
 use leafsign_protocol::audit::CredentialId;
 use leafsign_protocol::limits::MAX_PAGE_ITEM_COUNT;
@@ -86,6 +87,10 @@ impl Job {
                     if let Some(result) = snapshot.state.describe_login(login.token_hash) =>
                 {
                     Ok(context.key_encryption_key.create_login_reply(result))
+                }
+                // The change has taken effect, so a subject that has gone since gives no 4xx status.
+                request if request.is_change() => {
+                    snapshot.describe_result(token_hash, request).or(Err(Refusal::OperationExpired))
                 }
                 request => snapshot.describe_result(token_hash, request),
             };
@@ -252,6 +257,11 @@ impl Snapshot {
                 .map(|token| AdminReply::Token(state.describe_token(token)))
                 .ok_or_else(|| Refusal::NotFound("the token".into()))
         };
+        // The HTTP reply to a revocation has no body, so it needs no token.
+        let describe_revoked = |token: Option<&Token>, team, id| {
+            let status = token.map(|token| state.describe_token(token));
+            AdminReply::Token(status.unwrap_or(TokenStatus { id, team, ..TokenStatus::default() }))
+        };
         let describe_whole_approval = |token, approval: &Approval| {
             AdminReply::Approval(Box::new(describe_approval(state, token, approval, usize::MAX)))
         };
@@ -341,18 +351,23 @@ impl Snapshot {
                 AdminReply::Approvals(collect_page(statuses, limit, |status| &status.id)?)
             }
             AdminRequest::GetOwnToken => describe_token(Some(authenticate()?))?,
-            AdminRequest::RevokeOwnToken | AdminRequest::ResumeLogin { .. } => {
-                describe_token(state.tokens.get(token_hash))?
-            }
+            AdminRequest::ResumeLogin { .. } => describe_token(state.tokens.get(token_hash))?,
+            AdminRequest::RevokeOwnToken => describe_revoked(
+                state.tokens.get(token_hash),
+                String::new(),
+                token_hash.to_token_id(),
+            ),
             AdminRequest::CreateToken { token_hash, .. }
             | AdminRequest::CreateLabeledToken { token_hash, .. }
             | AdminRequest::RotateOwnToken { token_hash }
             | AdminRequest::LogIn(Login { token_hash, .. }) => {
                 describe_token(state.tokens.get(&token_hash))?
             }
-            AdminRequest::RevokeToken { team, id } => describe_token(
-                state.tokens.find_by_id(state.teams.find_team(&team)?, &id).map(|(_, token)| token),
-            )?,
+            AdminRequest::RevokeToken { team, id } => {
+                let team_id = state.teams.find_team(&team).ok();
+                let token = team_id.and_then(|team_id| state.tokens.find_by_id(team_id, &id));
+                describe_revoked(token.map(|(_, token)| token), team, id)
+            }
         })
     }
 

@@ -382,6 +382,12 @@ impl Core {
         self.session.id
     }
 
+    /// Counts the signs that this process may have resumed from a memory snapshot. Its monotonic
+    /// clock does not show the age of what it has cached at a lower count.
+    pub fn get_discontinuity_count(&self) -> u64 {
+        self.discontinuity_count
+    }
+
     /// Returns the start time for a new call. This signer's own clock may be wrong, and a call with
     /// a wrong time is refused by every signer.
     pub fn get_ledger_time_ms(&self) -> Result<u64, Problem> {
@@ -491,6 +497,7 @@ impl Core {
         )));
         self.session = Session::new(SessionId(context.generate_id(&self.session.id)));
         self.replicas.discard_replies();
+        self.discontinuity_count += 1;
         // The original may also have answered these calls, so they get no further copy (I11).
         self.expire_submissions(Some(create_unavailable_problem(PAUSE_CAUSE)), context);
         for slot in self.replicas.list_slots() {

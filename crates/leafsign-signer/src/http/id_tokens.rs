@@ -47,13 +47,23 @@ pub(super) struct IssuerKeys {
 
 #[derive(Default)]
 struct Issuer {
-    /// With the start of their fetch. A running fetch does not block them.
-    keys: Mutex<Option<(Instant, Arc<[Jwk]>)>>,
+    /// A running fetch does not block them.
+    keys: Mutex<Option<CachedKeys>>,
     last_fetch: tokio::sync::Mutex<Option<Fetch>>,
+}
+
+#[derive(Clone)]
+struct CachedKeys {
+    keys: Arc<[Jwk]>,
+    /// The start of their fetch.
+    fetched_at: Instant,
+    /// The core's count before their fetch.
+    discontinuity_count: u64,
 }
 
 struct Fetch {
     started_at: Instant,
+    discontinuity_count: u64,
     result: Result<(), String>,
 }
 
@@ -154,12 +164,16 @@ impl IssuerKeys {
     pub fn verify_with_cached_keys(
         &self,
         token: &UnverifiedToken,
+        discontinuity_count: u64,
     ) -> Result<Option<VerifiedToken>, Problem> {
         let cached =
             self.issuers.lock().get(&token.issuer).and_then(|issuer| issuer.keys.lock().clone());
         match cached {
-            Some((fetched_at, keys)) if fetched_at.elapsed() < KEY_CACHE_LIFETIME => {
-                token.verify(&keys)
+            Some(cached)
+                if cached.fetched_at.elapsed() < KEY_CACHE_LIFETIME
+                    && cached.discontinuity_count >= discontinuity_count =>
+            {
+                token.verify(&cached.keys)
             }
             _ => Ok(None),
         }
@@ -167,11 +181,18 @@ impl IssuerKeys {
 
     /// Replaces the cached keys of the token's issuer. It sends requests there, so a login rule must
     /// name that issuer.
-    pub async fn refresh_keys(&self, token: &UnverifiedToken) -> Result<(), Problem> {
+    pub async fn refresh_keys(
+        &self,
+        token: &UnverifiedToken,
+        discontinuity_count: u64,
+    ) -> Result<(), Problem> {
         let issuer = self.issuers.lock().entry(token.issuer.clone()).or_default().clone();
         // Other callers share the fetch, so it must outlive one that disconnects.
         let (name, ca_file) = (token.issuer.clone(), self.ca_file.clone());
-        let fetch = tokio::spawn(async move { issuer.refresh_keys(&name, ca_file).await });
+        let fetch =
+            tokio::spawn(
+                async move { issuer.refresh_keys(&name, ca_file, discontinuity_count).await },
+            );
         fetch.await.unwrap_or_else(|error| Err(error.to_string())).map_err(|cause| {
             create_unavailable_problem(format!(
                 "cannot fetch the keys of issuer {}: {cause}",
@@ -183,11 +204,16 @@ impl IssuerKeys {
 
 impl Issuer {
     /// Returns the result of a fetch that began after this call. Waiting calls share one.
-    async fn refresh_keys(&self, issuer: &str, ca_file: Option<PathBuf>) -> Result<(), String> {
+    async fn refresh_keys(
+        &self,
+        issuer: &str,
+        ca_file: Option<PathBuf>,
+        discontinuity_count: u64,
+    ) -> Result<(), String> {
         let called_at = Instant::now();
         let mut last_fetch = self.last_fetch.lock().await;
-        if let Some(Fetch { started_at, result }) = &*last_fetch {
-            if *started_at >= called_at {
+        if let Some(Fetch { started_at, discontinuity_count: count, result }) = &*last_fetch {
+            if *started_at >= called_at && *count >= discontinuity_count {
                 return result.clone();
             }
             tokio::time::sleep_until((*started_at + MIN_FETCH_INTERVAL).into()).await;
@@ -195,14 +221,45 @@ impl Issuer {
         let started_at = Instant::now();
         let result = tokio::time::timeout(FETCH_TIMEOUT, fetch_keys(issuer, ca_file)).await;
         let result = result.unwrap_or_else(|_| Err(format!("no answer within {FETCH_TIMEOUT:?}")));
-        let result = result.map(|keys| *self.keys.lock() = Some((started_at, keys)));
+        let result = result.map(|keys| {
+            *self.keys.lock() =
+                Some(CachedKeys { keys, fetched_at: started_at, discontinuity_count })
+        });
         if let Err(cause) = &result {
             tracing::warn!(issuer, cause, "cannot fetch the keys of an OIDC issuer");
         }
-        last_fetch.insert(Fetch { started_at, result }).result.clone()
+        last_fetch.insert(Fetch { started_at, discontinuity_count, result }).result.clone()
     }
 }
 
 pub(super) fn refuse_token(cause: impl std::fmt::Display) -> Problem {
     Problem::new(ErrorCode::Unauthenticated, format!("the ID token {cause}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use jsonwebtoken::{Algorithm, EncodingKey};
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn ignores_keys_that_were_cached_before_a_discontinuity() {
+        // The Ed25519 key of RFC 8037, appendix A, in PKCS #8.
+        let private_key = hex::decode(
+            "302e020100300506032b6570042204209d61b19deffd5a60ba844af492ec2cc44449c5697b326919703bac031cae7f60",
+        );
+        let public_key = json!({ "kty": "OKP", "crv": "Ed25519", "x": "11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo" });
+        let claims = json!({ "iss": "issuer", "sub": "job", "aud": "leafsign", "exp": 1u64 << 40 });
+        let encoding_key = EncodingKey::from_ed_der(&private_key.unwrap());
+        let text = jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), &claims, &encoding_key);
+        let token = UnverifiedToken::parse(&text.unwrap()).unwrap();
+        let keys = [serde_json::from_value(public_key).unwrap()].into();
+        let cached = CachedKeys { keys, fetched_at: Instant::now(), discontinuity_count: 1 };
+        let issuer_keys = IssuerKeys::new(None);
+        let issuer = Issuer { keys: Some(cached).into(), ..Issuer::default() };
+        issuer_keys.issuers.lock().insert(token.issuer.clone(), issuer.into());
+        assert!(issuer_keys.verify_with_cached_keys(&token, 1).unwrap().is_some());
+        assert!(issuer_keys.verify_with_cached_keys(&token, 2).unwrap().is_none());
+    }
 }

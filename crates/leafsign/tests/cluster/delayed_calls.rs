@@ -1,11 +1,13 @@
 //! Copies of answered changes that arrive after an upgrade, a failover, a step of the clocks or a
 //! restore (I11).
 
+use std::time::{SystemTime, UNIX_EPOCH};
+
 use leafsign_testkit::cluster::{ClusterBuilder, Node, get_previous_binary, wait_until};
-use reqwest::Version;
+use reqwest::{Method, Version};
 use serde_json::Value;
 
-use crate::api_fixture::{Api, expect_json};
+use crate::api_fixture::{Api, expect_json, expect_status};
 use crate::recovery_fixture::{format_generation_command, start_with_clock_offset};
 use crate::signer_instances::wait_for_version_5;
 use crate::signing_fixture::{Fixture, create_builder};
@@ -121,4 +123,45 @@ fn copies_have_no_effect_across_the_upgrade_from_the_previous_release() {
     let binary = get_previous_binary();
     history.fixture.run_shell(&format!("{binary:?} key freeze key; {binary:?} key unfreeze key"));
     history.restore_data("old");
+}
+
+#[test]
+fn retry_of_an_applied_change_gets_no_4xx_after_its_subject_is_deleted() {
+    let fixture = Fixture::start_with(create_builder().signer_count(1), "h5w4");
+    let api = Api::connect(&fixture.cluster, Version::HTTP_2);
+    fixture.run_json("team create camera");
+    let token = fixture.run_json("token create camera");
+    let time_ms = expect_json(api.get("/v1/time"), 200)["time_ms"].clone();
+    let token_path = format!("/v1/teams/camera/tokens/{}", token["id"].as_str().unwrap());
+    let send_calls = || {
+        [api.request(Method::DELETE, &token_path), api.post("/v1/teams/camera/suspend")].map(|it| {
+            it.header("leafsign-operation", format!("{time_ms}:nonce")).send().unwrap().status()
+        })
+    };
+    assert_eq!(send_calls(), [204, 200]);
+    expect_status(api.request(Method::DELETE, "/v1/teams/camera"), 204);
+    assert_eq!(send_calls(), [204, 503]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the copy has frozen the key again")]
+fn known_issue_change_with_the_caller_s_own_time_is_not_applied_again_after_a_restore() {
+    let history = FreezeHistory::start(create_builder());
+    let (fixture, cluster) = (&history.fixture, &history.fixture.cluster);
+    history.copy_data("earlier");
+    let time_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() * 1000 + 115_000;
+    let send_freeze = || {
+        let request = Api::connect(cluster, Version::HTTP_2).post("/v1/keys/key/freeze");
+        request
+            .header("leafsign-operation", format!("{time_ms}:own-clock"))
+            .send()
+            .unwrap()
+            .status()
+    };
+    assert_eq!(send_freeze(), 200);
+    history.restart_nodes("+0", Some("earlier"));
+    let restore = "leafsign recover --restored --yes";
+    wait_until(restore, || fixture.is_successful(restore).then_some(()));
+    cluster.wait_until_ready();
+    assert_ne!(send_freeze(), 200, "known issue: the copy has frozen the key again");
 }

@@ -249,6 +249,17 @@ fn revocation_ends_the_admin_token_of_a_restore() {
     wait_for_token_revocation(&cluster, token);
 }
 
+#[test]
+#[should_panic(expected = "known issue: the token of the bootstrap is still valid")]
+fn known_issue_revocation_ends_the_admin_token_of_the_bootstrap() {
+    let cluster = create_builder().signer_count(1).start();
+    let output = run_shell(&cluster, "leafsign cluster admin-token create");
+    revoke_operator(&cluster);
+    wait_for_token_revocation(&cluster, output.split_whitespace().last().unwrap());
+    let status = cluster.create_command(["key", "list"]).output().unwrap().status;
+    assert!(!status.success(), "known issue: the token of the bootstrap is still valid");
+}
+
 /// Revokes ledger-2 in the files of ledger-0 alone, and restarts it on its old certificate.
 fn revoke_replica(cluster: &Cluster) {
     run_shell(cluster, "mkdir output && cp -Rp authority operator* ledger-* signer-* output");

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use leafsign_lms::KeyParams;
 use leafsign_protocol::admin::{AdminRequest, KeySpec, KeyUpdate, TeamUpdate};
 use leafsign_protocol::limits::{MAX_NAME_LEN, MAX_RATE, check_name};
+use leafsign_protocol::operation::get_start_time_ms;
 use leafsign_protocol::{DeviceProfile, Refusal, Sectors, TeamId, TokenHash};
 
 use super::approvals::{self, authorize_events};
@@ -13,6 +14,7 @@ use super::entry::{EntryBuilder, Event};
 use super::logins::{Logins, create_login_rule, decide_login, delete_login_rule};
 use super::operations::{find_outcome, record_outcome};
 use super::prebuilding::check_prebuilt_leaves;
+use super::refusal_budget::RefusalSource;
 use super::refusals::RecentRefusals;
 use super::repeated_seeds::KeyIdentifiers;
 use super::tokens::{TokenRequest, create_token, revoke_team_token, rotate_token};
@@ -122,6 +124,14 @@ pub(super) fn decide_admin_request(
         AdminRequest::LogIn(login) => Some(login.token_hash),
         request => Some(*token_hash).filter(|_| request.is_login()),
     };
+    // No other caller's refusal can turn into a success. An evicted token's 401 must not be final.
+    let refusal_source = match &request {
+        AdminRequest::LogIn(_) => Some(RefusalSource::Login),
+        request if request.is_self_service() => {
+            entry.get_state().find_valid_token(token_hash).map(|it| RefusalSource::Team(it.team_id))
+        }
+        _ => None,
+    };
     let result = match request {
         AdminRequest::LogIn(login) => decide_login(entry, logins, operation_id, &login),
         AdminRequest::ResumeLogin { ticket } => {
@@ -140,19 +150,23 @@ pub(super) fn decide_admin_request(
                 }
             }),
     };
-    // The signer submits the call again.
-    if result == Err(Refusal::TreeNotReady) {
+    // The signer submits the call again, or its outcome is unknown.
+    if matches!(result, Err(Refusal::TreeNotReady | Refusal::OperationExpired)) {
         return create_answer(result);
     }
     let result = result.map_err(Refusal::prepare_for_log);
     // Outcomes at the rate of cached logins would exceed the cache. A late copy of one finds its token,
-    // its revocation or no rule, or else gives the same holder the same token again.
+    // its revocation or its rule's deletion, or else gives the same holder the same token again.
     let token = added_token.and_then(|hash| entry.get_state().tokens.get(&hash));
     if result.is_ok() && token.is_some_and(|token| token.cache_sequence.is_some()) {
         return create_answer(result);
     }
-    // Anybody can cause the other refusals, so they must not grow the state.
     if result.is_ok() || is_admin {
+        record_outcome(entry, key, &result);
+    } else if let (Some(source), Some(_)) = (refusal_source, get_start_time_ms(operation_id)) {
+        if !refusals.budget.try_take(entry.get_now().monotonic, source) {
+            return create_answer(Err(Refusal::OperationExpired));
+        }
         record_outcome(entry, key, &result);
     } else {
         refusals.record_refusal(key, entry.get_state().header.clock.index);

@@ -19,16 +19,17 @@ use super::rule_index::RuleIndex;
 use super::tokens::check_role;
 use crate::ReplicaConfig;
 use crate::state::{
-    ADMIN_TEAM_ID, AdminEvent, LedgerState, Token, TokenCreation, TokenKind, TokenLogin,
-    TokenProfile,
+    ADMIN_TEAM_ID, AdminEvent, LOGIN_LIFETIME_MS, LedgerState, Token, TokenCreation, TokenKind,
+    TokenLogin, TokenProfile,
 };
 use crate::storage::MAX_ATTRIBUTION_LEN;
 
-const TOKEN_LIFETIME_MS: u64 = 3_600_000;
 /// The encoded rules; 20,000 of a usual size. One reply lists them all.
 const MAX_RULE_BYTES: usize = 4 << 20;
-/// Of one team. An expired token counts until it is removed.
+/// Of one role in one team. An expired token counts until it is removed.
 const MAX_PERSON_LOGIN_COUNT: usize = 10_000;
+/// In one team, so that one person cannot lock the others out.
+const MAX_LOGIN_COUNT_PER_PERSON: usize = 1000;
 
 const _: () = assert!(
     MAX_ANNOTATION_COUNT * (MAX_ANNOTATION_NAME_LEN + MAX_ANNOTATION_VALUE_LEN + 4)
@@ -112,38 +113,56 @@ pub fn decide_login(
         entry.get_now().wall_time_ms.max(entry.get_state().get_expiry_time_ms()),
     )?;
     rule_index.update_rules(&entry.get_state().login_rules);
-    let (state, rule, token_hash) =
-        (entry.get_state(), find_login_rule(rule_index, login)?, login.token_hash);
-    let team_id = state.teams.find_team(&rule.team)?;
-    state.check_active(team_id)?;
-    let recorded =
-        TokenLogin { rule_name: rule.name.clone(), claims: rule.select_recorded_claims(login)? };
+    let (state, token_hash) = (entry.get_state(), login.token_hash);
+    let tokens = &state.tokens;
+    if tokens.guards.may_have_deleted(login, operation_id) {
+        return Err(Refusal::OperationExpired);
+    }
+    let rules = list_login_rules(state, rule_index, login)?;
+    let (rule, team_id) = (rules[0], state.teams.find_team(&rules[0].team)?);
+    let claims = rule.select_recorded_claims(login, &rules[1..])?;
+    let recorded = TokenLogin { rule_name: rule.name.clone(), claims };
     let owner = rule.role.map(|_| Person::from_claims(&login.claims)).transpose()?;
-    match state.tokens.get(&token_hash) {
-        Some(token)
-            if token.login.as_deref() == Some(&recorded)
-                && state.authenticate(&token_hash).is_ok() =>
-        {
+    let is_taken = tokens.is_id_taken(team_id, token_hash.to_credential_id());
+    // The ticket in the reply brings an evicted token back.
+    let is_usable = |token: &Token| {
+        state.authenticate(&token_hash).is_ok()
+            || tokens.login_cache.is_evicted(token)
+                && tokens.login_cache.find_salt().is_some()
+                && token
+                    .create_ticket()
+                    .is_some_and(|it| state.check_ticket(&token_hash, &it).is_ok())
+    };
+    match tokens.get(&token_hash) {
+        Some(token) if token.login.as_deref() == Some(&recorded) && is_usable(token) => {
             return Ok(());
         }
-        _ if state.tokens.is_id_taken(team_id, token_hash.to_credential_id()) => {
-            return Err(Refusal::AlreadyExists(format!("token {}", token_hash.to_token_id())));
+        _ if is_taken && tokens.guards.may_have_cached(&rule.name, operation_id) => {
+            return Err(Refusal::OperationExpired);
         }
-        _ => {}
+        _ => state.check_active(team_id)?,
     }
-    let (has_room, limit) = match owner {
-        Some(_) => {
-            let count = state.tokens.count_tokens(team_id, TokenKind::PersonLogin);
-            (count < MAX_PERSON_LOGIN_COUNT, MAX_PERSON_LOGIN_COUNT)
+    if is_taken {
+        return Err(Refusal::AlreadyExists(format!("token {}", token_hash.to_token_id())));
+    }
+    let has_room = owner.is_some() || admission.has_room(state, team_id);
+    if let Some(person) = &owner {
+        let (name, role_count) =
+            (&person.name, tokens.count_tokens(team_id, TokenKind::PersonLogin(rule.get_role())));
+        if tokens.count_person_logins(team_id, person) >= MAX_LOGIN_COUNT_PER_PERSON {
+            return Err(refuse_excess_login(&format!("{name:?}"), MAX_LOGIN_COUNT_PER_PERSON));
         }
-        None => (admission.has_room(state, team_id), admission.get_team_limit(state)),
-    };
-    if !has_room && (owner.is_some() || !state.header.has_version_5()) {
-        return Err(Refusal::Forbidden(format!(
-            "team {:?} has reached the limit of {limit} logins in two hours; run \
-             `leafsign login` once per job, not once per command",
-            rule.team
-        )));
+        if role_count >= MAX_PERSON_LOGIN_COUNT {
+            return Err(refuse_excess_login(
+                &format!("team {:?}", rule.team),
+                MAX_PERSON_LOGIN_COUNT,
+            ));
+        }
+    } else if !has_room && !state.header.has_version_5() {
+        return Err(refuse_excess_login(
+            &format!("team {:?}", rule.team),
+            admission.get_team_limit(state),
+        ));
     }
     let subject = login.claims.get("sub").unwrap_or_default();
     let mut description =
@@ -152,7 +171,7 @@ pub fn decide_login(
         description += &format!(" (role {}, issuer {:?})", role.as_str(), rule.issuer);
     }
     let now_ms = state.header.clock.wall_time_ms;
-    let expires_at_ms = now_ms + TOKEN_LIFETIME_MS;
+    let expires_at_ms = now_ms + LOGIN_LIFETIME_MS;
     let event = if has_room {
         let (role, profile) = (rule.get_role(), TokenProfile { label: None, owner });
         let (expires_at_ms, login) = (Some(expires_at_ms), Some(recorded));
@@ -164,8 +183,19 @@ pub fn decide_login(
     Ok(())
 }
 
-/// Returns the first matching rule in name order. A refusal reveals nothing about other rules.
-fn find_login_rule<'a>(rule_index: &'a RuleIndex, login: &Login) -> Result<&'a LoginRule, Refusal> {
+fn refuse_excess_login(holder: &str, limit: usize) -> Refusal {
+    Refusal::Forbidden(format!(
+        "{holder} has reached the limit of {limit} logins in two hours; run \
+         `leafsign login` once per job, not once per command"
+    ))
+}
+
+/// Returns the matching rules in name order, at least one. A refusal reveals nothing about other rules.
+fn list_login_rules<'a>(
+    state: &LedgerState,
+    rule_index: &'a RuleIndex,
+    login: &Login,
+) -> Result<Vec<&'a LoginRule>, Refusal> {
     let is_match = |rule: &&LoginRule| {
         rule.matches(login)
             && login.team.as_ref().is_none_or(|team| *team == rule.team)
@@ -175,11 +205,18 @@ fn find_login_rule<'a>(rule_index: &'a RuleIndex, login: &Login) -> Result<&'a L
         .list_candidates(&login.claims)
         .filter(is_match)
         .partition(|rule| rule.names_owner());
+    let (disabled_rules, rules): (Vec<_>, Vec<_>) =
+        rules.into_iter().partition(|rule| state.tokens.guards.is_disabled(&rule.name));
     let teams: BTreeSet<_> = rules.iter().map(|rule| &rule.team).collect();
     let roles: BTreeSet<_> = rules.iter().map(|rule| rule.get_role()).collect();
     let identity =
         format!("aud {:?}, sub {:?}", login.audiences, login.claims.get("sub").unwrap_or_default());
     match teams.len() {
+        0 if let Some(rule) = disabled_rules.first() => Err(Refusal::Forbidden(format!(
+            "a restore has disabled the login rule {:?}; an admin can enable it by repeating its \
+             `leafsign login-rule create`",
+            rule.name
+        ))),
         0 if !ownerless_rules.is_empty() => Err(Refusal::Forbidden(
             "the matching login rule is disabled because it names no owner; an admin must replace \
              it, see `leafsign login-rule list`"
@@ -190,7 +227,7 @@ fn find_login_rule<'a>(rule_index: &'a RuleIndex, login: &Login) -> Result<&'a L
             login.team.as_ref().map(|team| format!(" of team {team:?}")).unwrap_or_default(),
             identity
         ))),
-        1 if roles.len() == 1 => Ok(rules[0]),
+        1 if roles.len() == 1 => Ok(rules),
         1 => Err(Refusal::InvalidRequest(format!(
             "the ID token matches rules with several roles: name one of them as `role`, or with --role: {:?}",
             Vec::from_iter(roles.into_iter().map(TokenRole::as_str))

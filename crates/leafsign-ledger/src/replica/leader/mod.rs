@@ -27,6 +27,7 @@ mod operations;
 #[cfg(test)]
 mod operations_tests;
 mod prebuilding;
+mod refusal_budget;
 mod refusals;
 mod repeated_seeds;
 mod replica_commands;

@@ -117,16 +117,16 @@ fn copy_of_a_login_does_not_revive_its_token() {
 }
 
 #[test]
-fn refused_login_adds_no_state_and_supersedes_its_earlier_copies() {
+fn refused_login_stays_refused_for_earlier_and_later_copies() {
     let mut harness = Harness::new();
-    let state_before = harness.entry.get_state().encode();
-    assert!(matches!(harness.log_in(), Err(Refusal::Forbidden(_))));
-    assert_eq!(harness.entry.get_state().encode(), state_before);
+    let result = harness.log_in();
+    assert!(matches!(result, Err(Refusal::Forbidden(_))));
     harness.create_rule("first");
-    assert_eq!(harness.log_in(), Err(Refusal::TreeNotReady));
-    assert!(!harness.is_new_token_valid());
-    harness.signer_index = ENTRY_INDEX;
-    assert_eq!(harness.log_in(), Ok(()));
+    for signer_index in [ENTRY_INDEX - 1, ENTRY_INDEX] {
+        harness.signer_index = signer_index;
+        assert_eq!(harness.log_in(), result);
+        assert!(!harness.is_new_token_valid());
+    }
 }
 
 #[test]

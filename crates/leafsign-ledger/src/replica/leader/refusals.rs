@@ -1,6 +1,6 @@
 //! The refusals that the state does not record, so that a delayed copy cannot overturn one (I11).
 //!
-//! A request to sign may be repeated after a refusal, and anybody can cause a refused change. So the
+//! A request to sign may be repeated after a refusal, and anybody can send an unknown token. So the
 //! leader alone remembers these, in bounded memory. A copy is *superseded* if its signer sent it
 //! without having seen the entry of such a refusal. It has no effect, and the signer sends another
 //! only if its caller still waits. A hash collision or a forgotten refusal costs only that copy.
@@ -14,6 +14,7 @@ use std::hash::{BuildHasher, Hash};
 use foldhash::fast::FixedState;
 use leafsign_protocol::{TeamId, is_mutant};
 
+use super::refusal_budget::RefusalBudget;
 use crate::state::{ADMIN_TEAM_ID, AdminEvent, ControlEvent, LedgerState};
 
 /// Refusals per generation. The two generations take at most 18 MB.
@@ -33,6 +34,8 @@ pub(super) struct RecentRefusals {
     current_index: u64,
     previous_index: u64,
     forgotten_index: u64,
+    /// Of the refusals that the state does record.
+    pub budget: RefusalBudget,
 }
 
 impl RecentRefusals {
@@ -45,6 +48,7 @@ impl RecentRefusals {
             current_index: forgotten_index,
             previous_index: forgotten_index,
             forgotten_index,
+            budget: RefusalBudget::default(),
         }
     }
 

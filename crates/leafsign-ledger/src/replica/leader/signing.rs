@@ -37,6 +37,10 @@ fn hash_id(hasher: &FixedState, item: &SignItem) -> u64 {
 #[derive(Hash)]
 struct RequestIdentity<'a>(TeamId, &'a str, &'a str);
 
+/// The ID of a token that was refused, and that a caller who has chosen its secret can create later.
+#[derive(Hash)]
+struct Credential(u64);
+
 impl<'a> RequestIdentity<'a> {
     fn from_item(state: &'a LedgerState, item: &'a SignItem) -> Self {
         Self(item.team_id, &state.get_key(item.key_index).identity.name, &item.request_id)
@@ -62,7 +66,14 @@ impl Leader {
         let create_item = |request| {
             let (grant, verdict) = match self.authorize_with_cache(request, &mut grants) {
                 Ok(grant) => (Some(grant), Verdict::Replay),
-                Err(refusal) => (None, Verdict::Refuse(Box::new(refusal.prepare_for_log()))),
+                Err(refusal) => {
+                    if refusal == Refusal::Unauthenticated {
+                        let credential = Credential(request.token_hash.to_credential_id());
+                        let index = self.entry.get_state().header.clock.index;
+                        self.refusals.record_refusal(credential, index);
+                    }
+                    (None, Verdict::Refuse(Box::new(refusal.prepare_for_log())))
+                }
             };
             let (team_id, key_index, credential_id) = grant.unwrap_or_default();
             let request_id = grant.map(|_| request.request_id.clone()).unwrap_or_default();
@@ -248,6 +259,7 @@ impl Leader {
             let identity = RequestIdentity::from_item(self.entry.get_state(), item);
             if self.refusals.precedes_right(item.team_id, identity.1, signer_index)
                 || self.refusals.is_superseded(identity, signer_index)
+                || self.refusals.is_superseded(Credential(item.credential_id), signer_index)
             {
                 return Err(Verdict::Defer { awaits_tree: false });
             }

@@ -1,6 +1,7 @@
 //! The leader's policy. A second state applies each decision, and must refuse none.
 
 mod approvals;
+mod ended_credentials;
 mod late_copies;
 mod logins;
 mod refused_changes;

@@ -152,7 +152,7 @@ pub fn rotate_token(
     token_hash: TokenHash,
 ) -> Result<Vec<Event>, Refusal> {
     let old = state.authenticate(old_hash)?;
-    if old.has_oidc_login() {
+    if old.is_login() {
         let cause = "this token comes from a login: revoke it, and log in again";
         return Err(Refusal::InvalidRequest(cause.into()));
     }
@@ -160,8 +160,11 @@ pub fn rotate_token(
     let Token { team_id, expires_at_ms, role, .. } = *old;
     let login = old.login.as_deref().cloned();
     let profile = old.profile.as_deref().cloned().unwrap_or_default();
-    let event =
-        TokenCreation { token_hash, team_id, expires_at_ms, role, login, profile }.into_event();
+    let creation = TokenCreation { token_hash, team_id, expires_at_ms, role, login, profile };
+    let event = match state.header.has_version_6() {
+        true => AdminEvent::Control(ControlEvent::CreateSuccessor(Box::new(creation))),
+        false => creation.into_event(),
+    };
     let (team, old_id) = (&state.teams.get(team_id).name, old_hash.to_token_id());
     let description =
         format!("create token {} of team {team} to replace {old_id}", token_hash.to_token_id());
@@ -217,7 +220,8 @@ fn check_new_token(
     Ok(())
 }
 
-/// Like [`revoke_token`], and also revokes a login of `team` that the cache may have evicted.
+/// Like [`revoke_token`], and also revokes a login of `team` that the cache may have evicted. The
+/// state does not know such a login's team, so an admin's revocation ends it in every team.
 pub fn revoke_team_token(
     state: &LedgerState,
     caller: &Token,
@@ -227,6 +231,17 @@ pub fn revoke_team_token(
     let (CredentialId(credential_id), team_id) =
         (CredentialId::parse(id)?, state.teams.find_team(team)?);
     let (tokens, now_ms) = (&state.tokens, state.get_expiry_time_ms());
+    if let Some(successor) = tokens.find_last_successor(credential_id)
+        && [ADMIN_TEAM_ID, successor.team_id].contains(&caller.team_id)
+    {
+        return Err(Refusal::InvalidRequest(format!(
+            "token {} is revoked, but its holder has rotated it. Unless that was its owner, run \
+             `leafsign token revoke {} {}`, and search the audit log for that ID too",
+            format_token_id(credential_id),
+            state.teams.get(successor.team_id).name,
+            format_token_id(successor.credential_id)
+        )));
+    }
     let may_be_evicted = tokens.login_cache.may_lack_tokens(now_ms)
         && !tokens.is_id_taken(team_id, credential_id)
         && state.list_team_rules(team_id).any(|rule| rule.role.is_none());
@@ -245,8 +260,12 @@ pub fn revoke_team_token(
         return revoke_token(state, team, id);
     }
     let id = format_token_id(credential_id);
+    let (team_id, team) = match caller.team_id == ADMIN_TEAM_ID && state.header.has_version_6() {
+        true => (ADMIN_TEAM_ID, "any team".into()),
+        false => (team_id, format!("team {team}")),
+    };
     let event = AdminEvent::Control(ControlEvent::RevokeEvictedLogin { team_id, credential_id });
-    Ok((event, format!("revoke token {id} of team {team}, if that is an evicted login")))
+    Ok((event, format!("revoke token {id} of {team}, if that is an evicted login")))
 }
 
 /// The last admin token can be revoked too, since the operator can issue another. A token that has

@@ -52,6 +52,8 @@ pub enum ControlEvent {
         request: Arc<ApprovalRequest>,
         events: Arc<[AdminEvent]>,
     },
+    /// The first half of a rotation, from cluster version 6 on. The change's credential is the old token.
+    CreateSuccessor(Box<TokenCreation>),
 }
 
 /// A job's token that enters the cache of logins, for the first time or again.

@@ -15,12 +15,13 @@ use serde::{Deserialize, Serialize};
 use crate::consensus::Members;
 use crate::reservations::RecordedSectors;
 use crate::state::controls::Version5Controls;
+use crate::state::tokens::Version5Tokens;
 use crate::state::{
     AcceptedLosses, AcceptedMark, CallClock, CeilingId, CertificateHashes, ChunkedVec, HashedMap,
     Header, History, KeyIndex, KeyRotation, LeafHashes, LedgerClock, LedgerState,
     LoggedRevocations, LoginRules, OpenContexts, Operations, PendingAuditHead, PrefixAnchor,
     RecoveryState, ReplicaChangeState, Seal, Sessions, SharedKey, StoreState, TeamRates, Teams,
-    Tokens, TreeBlocks,
+    TreeBlocks,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -39,7 +40,7 @@ pub struct Version5State {
     sessions: Arc<Sessions>,
     teams: Teams,
     team_rates: TeamRates,
-    tokens: Tokens,
+    tokens: Version5Tokens,
     login_rules: LoginRules,
     controls: Version5Controls,
     revocations: LoggedRevocations,
@@ -105,7 +106,7 @@ impl From<LedgerState> for Version5State {
             sessions: state.sessions,
             teams: state.teams,
             team_rates: state.team_rates,
-            tokens: state.tokens,
+            tokens: Version5Tokens(state.tokens),
             login_rules: state.login_rules,
             controls: state.controls.into(),
             revocations: state.revocations,
@@ -145,7 +146,7 @@ impl From<Version5State> for LedgerState {
             sessions: layout.sessions,
             teams: layout.teams,
             team_rates: layout.team_rates,
-            tokens: layout.tokens,
+            tokens: layout.tokens.0,
             login_rules: layout.login_rules,
             controls: layout.controls.into(),
             revocations: layout.revocations,

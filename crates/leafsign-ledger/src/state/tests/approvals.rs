@@ -146,6 +146,8 @@ impl Fixture {
         }
         self.require_approvals();
         let id = self.request_approval(create_messages(&["a", "b"]), &[ALICE]);
+        let successor = Box::new(create_approver(TokenHash([0xa2; 32]), "alice"));
+        self.apply_valid(create_control(ALICE, ControlEvent::CreateSuccessor(successor)));
         self.apply_valid(create_control(BOB, ControlEvent::Reject(id)));
         let events = vec![AdminEvent::Control(ControlEvent::ScheduleRetirement {
             key_index: KEY,

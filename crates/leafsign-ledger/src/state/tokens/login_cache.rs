@@ -6,6 +6,7 @@
 //!
 //! The state does not know an evicted login's team. So its revocation adds a *tombstone*: a revoked token
 //! with only an ID, which ends the tickets of that ID in the revoking team, and has no effect on other teams.
+//! A tombstone of the team `admin`, which caches no login, ends them in every team.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::{Token, Tokens};
 use crate::state::check::{CheckFailure, ensure};
 use crate::state::decision::access::CachedLogin;
-use crate::state::{LedgerState, TokenLogin};
+use crate::state::{ADMIN_TEAM_ID, LedgerState, TokenLogin};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LoginCache {
@@ -57,7 +58,7 @@ impl LoginCache {
         self.first_sequence > 0 && wall_time_ms < self.max_expiry_ms
     }
 
-    pub(super) fn is_evicted(&self, token: &Token) -> bool {
+    pub fn is_evicted(&self, token: &Token) -> bool {
         token.cache_sequence.is_some_and(|sequence| sequence < self.first_sequence)
     }
 
@@ -98,7 +99,9 @@ pub(super) fn create_tombstone_hash(team_id: TeamId, credential_id: u64) -> Toke
 
 impl Tokens {
     pub(super) fn has_tombstone(&self, team_id: TeamId, credential_id: u64) -> bool {
-        self.tokens.contains_key(&create_tombstone_hash(team_id, credential_id))
+        [team_id, ADMIN_TEAM_ID]
+            .into_iter()
+            .any(|team_id| self.tokens.contains_key(&create_tombstone_hash(team_id, credential_id)))
     }
 
     /// Counts the cached logins, with the evicted ones that are not removed yet.

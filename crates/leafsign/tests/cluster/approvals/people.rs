@@ -110,3 +110,27 @@ fn an_approver_finds_the_signatures_of_only_the_keys_that_its_team_approves() {
         assert_eq!(output.lines().count(), expected_count, "{filter}: {output}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: the audit log has no record of the unseal")]
+fn known_issue_audit_log_names_the_operator_who_unseals_the_ledger() {
+    let cluster = ReleaseCluster::start();
+    let count_records = || cluster.run_shell("leafsign audit search").lines().count();
+    let earlier_count = count_records();
+    cluster.restart_all_nodes();
+    assert!(
+        count_records() > earlier_count,
+        "known issue: the audit log has no record of the unseal"
+    );
+}
+
+#[test]
+fn revocation_of_a_leaked_token_names_its_successor() {
+    let cluster = ReleaseCluster::start();
+    let leaked = cluster.run_shell("leafsign token create boot");
+    let leaked = leaked.trim();
+    let successor = cluster.run_shell(&format!("LEAFSIGN_TOKEN={leaked} leafsign token rotate"));
+    let id = leafsign_protocol::TokenHash::from_token(successor.trim()).to_token_id();
+    let expected = format!("leafsign token revoke boot {id}");
+    cluster.assert_failure(&format!("leafsign token revoke {leaked}"), 1, &expected);
+}

@@ -23,7 +23,7 @@ fn a_retired_key_answers_only_retries_even_after_a_restore() {
     );
     wait_until("the key is retired", || cluster.get_status().retired.then_some(()));
     cluster.run_shell(
-        "leafsign audit search | grep 'retire key key, whose'; leafsign key list | grep retired",
+        "leafsign audit search | grep 'ledger.*retire key key, whose'; leafsign key list | grep retired",
     );
 
     let assert_retired = || {

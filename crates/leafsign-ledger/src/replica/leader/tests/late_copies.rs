@@ -67,3 +67,15 @@ fn defers_a_copy_that_a_full_ledger_may_have_refused_without_an_entry() {
         assert_eq!(harness.sign(TEAM_TOKEN, 0), Ok(0));
     }
 }
+
+#[test]
+fn defers_a_copy_that_was_sent_before_its_unknown_token_was_refused() {
+    const LATER_TOKEN: TokenHash = TokenHash([3; 32]);
+    let mut harness = Harness::with_team(None, None);
+    mark_last_entry(&mut harness);
+    assert_eq!(harness.sign(LATER_TOKEN, 0), Err(Refusal::Unauthenticated));
+    harness.run_admin(ADMIN_TOKEN, create_token_request("camera", LATER_TOKEN)).unwrap();
+    assert_eq!(harness.sign(LATER_TOKEN, 0), Err(Refusal::TreeNotReady));
+    mark_last_entry(&mut harness);
+    assert_eq!(harness.sign(LATER_TOKEN, 0), Ok(0));
+}

@@ -24,20 +24,20 @@ impl Harness {
     }
 
     /// The team keeps 3 logins in the table, and the cache has 20.
-    fn with_small_table() -> Self {
+    pub(super) fn with_small_table() -> Self {
         let mut harness = Self::with_login_rule();
         let config = ReplicaConfig::new(Slot(0), 1, KeyEncryptionKey::new(&[0; 32]));
         harness.leader.logins = Logins::new(&ReplicaConfig { login_table_len: 60, ..config });
         harness
     }
 
-    fn raise_version(&mut self, cluster_version: u32) {
+    pub(super) fn raise_version(&mut self, cluster_version: u32) {
         self.leader.entry.decide(Decision::RaiseVersion { cluster_version });
         self.commit();
     }
 
     /// Sends the login of job `number` with a start time, as a signer does.
-    fn log_in_job(&mut self, number: u32) -> Result<TokenHash, Refusal> {
+    pub(super) fn log_in_job(&mut self, number: u32) -> Result<TokenHash, Refusal> {
         let token_hash = TokenHash::from_token(&number.to_string());
         let started_at_ms = self.leader.get_state().get_call_time_ms();
         let id = CallIdentity { started_at_ms, nonce: number.to_string() }.derive_operation_id(&());
@@ -46,13 +46,13 @@ impl Harness {
     }
 
     /// All but `open_count` of the rounds that have started are finished.
-    fn remove_evicted_logins(&mut self, started_count: u64, open_count: u64) {
+    pub(super) fn remove_evicted_logins(&mut self, started_count: u64, open_count: u64) {
         let Leader { logins, entry, .. } = &mut self.leader;
         logins.admission.remove_evicted_logins(entry, started_count, started_count - open_count);
         self.commit();
     }
 
-    fn create_resumption(&self, token_hash: TokenHash) -> AdminRequest {
+    pub(super) fn create_resumption(&self, token_hash: TokenHash) -> AdminRequest {
         let tokens = &self.applied.state.tokens;
         let (salt, ticket) =
             (tokens.login_cache.find_salt(), tokens.get(&token_hash).unwrap().create_ticket());
@@ -70,7 +70,7 @@ impl Harness {
     }
 }
 
-fn create_login(token_hash: TokenHash, expiry_seconds: u64) -> Login {
+pub(super) fn create_login(token_hash: TokenHash, expiry_seconds: u64) -> Login {
     let expiry = expiry_seconds.to_string();
     let claims = [
         ("iss", "https://issuer.example"),
@@ -264,7 +264,7 @@ fn resumes_no_revoked_login_after_the_correction_of_a_wrong_clock() {
 }
 
 /// Returns a ledger with the teams `camera` and `radio`, an evicted login of `camera`, and its resumption.
-fn create_evicted_login() -> (Harness, TokenHash, AdminRequest) {
+pub(super) fn create_evicted_login() -> (Harness, TokenHash, AdminRequest) {
     let mut harness = Harness::with_small_table();
     harness.raise_version(5);
     let team = TeamSpec { name: "radio".into(), ..TeamSpec::default() };
