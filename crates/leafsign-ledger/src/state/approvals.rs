@@ -3,11 +3,11 @@
 mod version_5;
 
 use std::ops::Bound;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use leafsign_protocol::admin::approvals::{ApprovalId, ApprovalState};
 use leafsign_protocol::people::Person;
-use leafsign_protocol::{Refusal, TeamId, encode};
+use leafsign_protocol::{MessageDigest, Refusal, TeamId, encode};
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,9 @@ pub struct Approval {
     is_expired: bool,
     /// The change that it allows, from cluster version 6 on.
     pub(super) events: Option<Arc<[AdminEvent]>>,
+    /// The indexes of its messages, in the order of their digests. The first search computes them.
+    #[serde(skip)]
+    sorted_indexes: OnceLock<Arc<[u32]>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -96,6 +99,23 @@ impl Approval {
     /// Clients of earlier releases know no further state, so the ledger rejects a void approval.
     pub(super) fn mark_void(&mut self, cause: &str) {
         self.rejected_by = Some(format!("ledger (the approval is void: {cause})"));
+    }
+
+    /// Returns the lowest index of an unsigned one of its `messages` that has `digest`.
+    fn find_unused_index(
+        &self,
+        messages: &[(MessageDigest, String)],
+        digest: &MessageDigest,
+    ) -> Option<usize> {
+        let get_digest = |index: &u32| &messages[*index as usize].0;
+        let indexes = self.sorted_indexes.get_or_init(|| {
+            let mut indexes = Vec::from_iter(0..messages.len() as u32);
+            indexes.sort_by_key(|index| get_digest(index));
+            indexes.into()
+        });
+        let start = indexes.partition_point(|index| get_digest(index) < digest);
+        let matches = indexes[start..].iter().take_while(|index| get_digest(index) == digest);
+        matches.map(|index| *index as usize).find(|index| !self.used_flags[*index])
     }
 
     fn list_voter_ids(&self) -> impl Iterator<Item = u64> {
@@ -158,10 +178,9 @@ impl Approvals {
             let Subject::Messages { key_index, messages } = &approval.request.subject else {
                 return None;
             };
-            (*key_index == item.key_index && approval.satisfies(quorum, now)).then_some(())?;
-            let mut messages = messages.iter().zip(&approval.used_flags);
-            let index = messages
-                .position(|((digest, _), is_used)| *digest == item.message_digest && !is_used)?;
+            (*key_index == item.key_index).then_some(())?;
+            let index = approval.find_unused_index(messages, &item.message_digest)?;
+            approval.satisfies(quorum, now).then_some(())?;
             Some((approval.sequence, MessageIndex(approval.request.id, index)))
         });
         matches.min_by_key(|(sequence, _)| *sequence).map(|(_, index)| index)
@@ -218,6 +237,7 @@ impl Approvals {
             used_flags: vec![false; flag_count],
             is_expired: false,
             events,
+            sorted_indexes: OnceLock::new(),
             request,
         };
         self.approvals.insert_mut((team_id, id), approval);

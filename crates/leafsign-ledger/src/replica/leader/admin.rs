@@ -132,17 +132,25 @@ pub(super) fn decide_admin_request(
         }
         _ => None,
     };
+    let creates_token = request.find_created_token().is_some();
     let result = match request {
         AdminRequest::LogIn(login) => decide_login(entry, logins, operation_id, &login),
         AdminRequest::ResumeLogin { ticket } => {
-            (logins.admission.resume_login(entry, *token_hash, &ticket)).map(|event| {
-                event
-                    .into_iter()
-                    .for_each(|it| entry.decide_change(operation_id, Some(token_hash), it))
-            })
+            (logins.admission.resume_login(entry, *token_hash, &ticket, &mut logins.growth_budget))
+                .map(|event| {
+                    event
+                        .into_iter()
+                        .for_each(|it| entry.decide_change(operation_id, Some(token_hash), it))
+                })
         }
         request => create_events(entry.get_state(), token_hash, request)
-            .and_then(|events| authorize_events(entry, operation_id, token_hash, events))
+            .and_then(|events| {
+                if creates_token {
+                    let team_id = entry.get_state().authenticate(token_hash)?.team_id;
+                    logins.growth_budget.admit_token(entry, team_id)?;
+                }
+                authorize_events(entry, operation_id, token_hash, events)
+            })
             .map(|events| {
                 for event in events {
                     refusals.record_new_rights(entry.get_state(), &event.0);
@@ -150,8 +158,11 @@ pub(super) fn decide_admin_request(
                 }
             }),
     };
-    // The signer submits the call again, or its outcome is unknown.
-    if matches!(result, Err(Refusal::TreeNotReady | Refusal::OperationExpired)) {
+    // The signer submits the call again, or answers with 503, which is not final.
+    if matches!(
+        result,
+        Err(Refusal::TreeNotReady | Refusal::OperationExpired | Refusal::LedgerFull)
+    ) {
         return create_answer(result);
     }
     let result = result.map_err(Refusal::prepare_for_log);

@@ -34,6 +34,10 @@ pub fn request_approval(
     if find_reusable(state, token, &subject, quorum).is_some() {
         return Ok(None);
     }
+    // Its audit record can take megabytes, and a full ledger signs none of its messages.
+    if state.full_since_index.is_some() {
+        return Err(Refusal::LedgerFull);
+    }
     let seconds = spec.expires_in_seconds.unwrap_or(DEFAULT_APPROVAL_SECONDS);
     let request = create_request(state, token, subject, None, quorum, &spec.reason, seconds)?;
     let messages = spec.messages.iter();

@@ -15,6 +15,7 @@ use leafsign_protocol::people::Person;
 use self::admission::LoginAdmission;
 use super::controls::check_version;
 use super::entry::{EntryBuilder, Event};
+use super::growth_budget::GrowthBudget;
 use super::rule_index::RuleIndex;
 use super::tokens::check_role;
 use crate::ReplicaConfig;
@@ -43,11 +44,16 @@ const _: () = assert!(
 pub struct Logins {
     rule_index: RuleIndex,
     pub admission: LoginAdmission,
+    pub growth_budget: GrowthBudget,
 }
 
 impl Logins {
     pub fn new(config: &ReplicaConfig) -> Self {
-        Self { rule_index: RuleIndex::default(), admission: LoginAdmission::new(config) }
+        Self {
+            rule_index: RuleIndex::default(),
+            admission: LoginAdmission::new(config),
+            growth_budget: GrowthBudget::default(),
+        }
     }
 }
 
@@ -105,7 +111,7 @@ pub fn delete_login_rule(state: &LedgerState, name: String) -> Result<Event, Ref
 /// A copy of a login finds its token, and changes nothing.
 pub fn decide_login(
     entry: &mut EntryBuilder,
-    Logins { rule_index, admission }: &mut Logins,
+    Logins { rule_index, admission, growth_budget }: &mut Logins,
     operation_id: u128,
     login: &Login,
 ) -> Result<(), Refusal> {
@@ -164,6 +170,7 @@ pub fn decide_login(
             admission.get_team_limit(state),
         ));
     }
+    growth_budget.admit_token(entry, team_id)?;
     let subject = login.claims.get("sub").unwrap_or_default();
     let mut description =
         format!("log in to team {} by rule {} as {subject:?}", rule.team, rule.name);

@@ -16,6 +16,7 @@ mod checkpoints;
 mod controls;
 mod entry;
 mod full_ledger;
+mod growth_budget;
 mod hash_supply;
 mod leaf_checks;
 mod leases;

@@ -308,3 +308,23 @@ fn a_checkpoint_keeps_the_owners_and_the_votes() {
     fixture.apply_valid(create_control(BOB, ControlEvent::Approve(id)));
     assert!(fixture.try_binding(ADMIN_TEAM_ID, "a"));
 }
+
+#[test]
+fn search_for_a_message_does_not_visit_every_approved_one() {
+    let measure_search = |message_count: usize| {
+        let mut fixture = Fixture::with_quorum();
+        let texts = Vec::from_iter((0..message_count).map(|index| index.to_string()));
+        let subject = create_messages(&Vec::from_iter(texts.iter().map(String::as_str)));
+        fixture.request_approval(subject, &[ALICE, BOB]);
+        let item = SignItem { team_id: ADMIN_TEAM_ID, ..create_item("id", Verdict::Bind(0)) };
+        // The shortest of many runs is one that the scheduler has not interrupted.
+        let measure_run = |_| {
+            let start = std::time::Instant::now();
+            (0..20).for_each(|_| assert!(fixture.state.check_controls(&item, false).is_err()));
+            start.elapsed()
+        };
+        (0..200).map(measure_run).min().unwrap()
+    };
+    let (few_duration, many_duration) = (measure_search(300), measure_search(30_000));
+    assert!(many_duration < 10 * few_duration, "{many_duration:?} and {few_duration:?}");
+}

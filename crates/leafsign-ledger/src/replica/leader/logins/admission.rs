@@ -4,6 +4,7 @@ use leafsign_protocol::operation::derive_id;
 use leafsign_protocol::{Refusal, TeamId, TokenHash};
 
 use crate::replica::leader::entry::{EntryBuilder, Event};
+use crate::replica::leader::growth_budget::GrowthBudget;
 use crate::state::{
     AdminEvent, CachedLogin, ControlEvent, Decision, LedgerState, TokenKind, TokenLogin,
 };
@@ -86,6 +87,7 @@ impl LoginAdmission {
         entry: &EntryBuilder,
         token_hash: TokenHash,
         sealed_ticket: &[u8],
+        growth_budget: &mut GrowthBudget,
     ) -> Result<Option<Event>, Refusal> {
         let state = entry.get_state();
         if state.authenticate(&token_hash).is_ok() {
@@ -97,6 +99,7 @@ impl LoginAdmission {
         });
         let ticket = ticket.ok_or(Refusal::Unauthenticated)?;
         state.check_ticket(&token_hash, &ticket)?;
+        growth_budget.admit_token(entry, ticket.team_id)?;
         let description =
             format!("resume the login to team {}", state.teams.get(ticket.team_id).name);
         let lifetime = (ticket.created_at_ms, ticket.expires_at_ms);

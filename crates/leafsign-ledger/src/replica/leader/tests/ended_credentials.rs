@@ -1,6 +1,7 @@
 //! A credential that has ended stays so, and each copy of a call gets the first one's status.
 
-use leafsign_protocol::admin::{TeamUpdate, TokenRole};
+use leafsign_protocol::admin::approvals::{ApprovalSpec, MessageSpec};
+use leafsign_protocol::admin::{KeyUpdate, TeamUpdate, TokenRole};
 use leafsign_protocol::login::{Login, LoginRule};
 use leafsign_protocol::operation::CallIdentity;
 
@@ -271,6 +272,33 @@ fn logins_of_one_person_and_created_tokens_lock_no_admin_out() {
     assert_eq!(harness.run_admin(LOGIN_TOKEN, rotation), Ok(()));
     let (tokens, kind) = (&harness.applied.state.tokens, TokenKind::PersonLogin(TokenRole::Admin));
     assert_eq!(tokens.count_tokens(crate::state::ADMIN_TEAM_ID, kind), 1001);
+}
+
+#[test]
+fn full_ledger_takes_few_logins_and_tokens_of_a_team_and_no_approval_request() {
+    let mut harness = Harness::with_current_version();
+    harness.add_rule("admins", ADMIN_TEAM, Some(TokenRole::Admin), &[("groups", "admins")]);
+    let update = KeyUpdate { required_approvals: Some(1), ..KeyUpdate::default() };
+    harness
+        .run_admin(ADMIN_TOKEN, AdminRequest::UpdateKey { name: "firmware".into(), update })
+        .unwrap();
+    harness.leader.set_ledger_full(true);
+    harness.commit();
+    assert_eq!((0..200).filter_map(|number| harness.log_in_job(number).ok()).count(), 100);
+    let messages = vec![MessageSpec { digest: "00".repeat(32), name: String::new() }];
+    let spec = ApprovalSpec { key: "firmware".into(), messages, ..ApprovalSpec::default() };
+    let calls = [
+        AdminRequest::RequestApproval(spec),
+        AdminRequest::RotateOwnToken { token_hash: LOGIN_TOKEN },
+    ]
+    .map(|request| harness.start_call(TEAM_TOKEN, request));
+    for call in &calls {
+        assert_eq!(harness.send_call(call), Err(Refusal::LedgerFull));
+    }
+    assert!(harness.log_in_with("ann", ("groups", "admins")).is_ok());
+    harness.leader.set_ledger_full(false);
+    harness.commit();
+    assert_eq!(harness.send_call(&calls[0]), Ok(()));
 }
 
 /// Whoever has a signer's certificate can submit these claims.
