@@ -1,15 +1,18 @@
 //! What restricts a key beyond its grants: required approvals, required claims and retirement.
 
+mod version_5;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use compact_str::CompactString;
 use leafsign_protocol::admin::TokenRole;
-use leafsign_protocol::login::{ClaimPatterns, matches_pattern};
+use leafsign_protocol::login::{ARRAY_SUFFIX, ClaimPatterns, matches_pattern};
 use leafsign_protocol::{Refusal, TeamId, is_mutant};
 use rpds::RedBlackTreeSetSync;
 use serde::{Deserialize, Serialize};
 
+pub use self::version_5::Version5Controls;
 use super::approvals::{Approvals, MessageIndex};
 use super::check::{ApplyError, CheckFailure, ensure};
 use super::decision::access::{ControlEvent, Quorum};
@@ -110,10 +113,18 @@ impl LedgerState {
     ) -> Result<(), Refusal> {
         let Some(patterns) = key.find_grant_claims(team_id) else { return Ok(()) };
         let login = self.tokens.find_login(team_id, credential_id);
-        let find_claim = |name| login?.claims.get(name);
+        // A static token's record has its owner as a claim, which no login has verified.
+        let has_version_6 = self.header.has_version_6();
+        let login = login.filter(|login| !(has_version_6 && login.rule_name.is_empty()));
+        let find_claim = |name: &str| login?.claims.get(name);
         let mut patterns = patterns.iter();
         match patterns.find(|(name, pattern)| {
-            !find_claim(name).is_some_and(|it| matches_pattern(pattern, it))
+            let is_match = |value| matches_pattern(pattern, value);
+            let has_element = || {
+                find_claim(&format!("{name}{ARRAY_SUFFIX}"))
+                    .is_some_and(|it| it.lines().any(is_match))
+            };
+            !(find_claim(name).is_some_and(is_match) || has_version_6 && has_element())
         }) {
             None => Ok(()),
             Some((name, pattern)) => Err(Refusal::Forbidden(format!(
@@ -164,6 +175,7 @@ impl LedgerState {
     pub(super) fn apply_control_event(
         &mut self,
         event: ControlEvent,
+        operation_id: u128,
         credential_id: Option<u64>,
         records: &mut Records<'_>,
     ) -> Result<(), ApplyError> {
@@ -171,10 +183,14 @@ impl LedgerState {
         match event {
             ControlEvent::SetQuorum { key_index, quorum } => {
                 let is_valid = quorum.is_none_or(|quorum| {
+                    let is_known = |team_id| self.teams.contains(team_id);
                     quorum.count > 0
-                        && quorum.approver_team.is_some_and(|it| self.teams.contains(it))
+                        && quorum.approver_team.map_or(self.header.has_version_6(), is_known)
                 });
                 ensure(is_valid, CheckFailure::UnknownSubject)?;
+                if self.get_key_mut(key_index)?.find_quorum() != quorum {
+                    self.void_messages(key_index, "the required approvals of its key have changed");
+                }
                 self.set_quorum(key_index, quorum)?;
             }
             ControlEvent::SetGrantClaims { team_id, key_index, claims } => {
@@ -183,7 +199,12 @@ impl LedgerState {
                     false => _ = controls.grant_claims.insert(team_id, claims),
                 })?
             }
-            ControlEvent::RequestApproval(request) => self.add_approval(request, credential_id)?,
+            ControlEvent::RequestApproval(request) => {
+                self.add_approval(request, None, credential_id)?
+            }
+            ControlEvent::RequestChangeApproval { request, events } => {
+                self.add_approval(request, Some(events), credential_id)?
+            }
             ControlEvent::Approve(id) => self.record_vote(id, credential_id)?,
             ControlEvent::Reject(id) => self.record_rejection(id, credential_id)?,
             ControlEvent::ApplyApproved(events) => {
@@ -215,9 +236,17 @@ impl LedgerState {
                 self.update_controls(key_index, |controls| {
                     (controls.retirement_due_us, controls.recorded.is_retired) = (None, true);
                 })?;
+                self.void_messages(key_index, "its key is retired");
             }
             ControlEvent::DeleteTeam(team_id) => self.delete_team(team_id)?,
-            ControlEvent::CacheLogin(login) => self.cache_login(*login)?,
+            ControlEvent::CacheLogin(login) => {
+                let rule_name = login.login.rule_name.clone();
+                self.cache_login(*login)?;
+                self.record_cached_login(&rule_name, operation_id);
+            }
+            ControlEvent::CreateSuccessor(creation) => {
+                self.create_successor(*creation, credential_id)?
+            }
             ControlEvent::RevokeEvictedLogin { team_id, credential_id } => {
                 self.revoke_evicted_login(team_id, credential_id)?
             }

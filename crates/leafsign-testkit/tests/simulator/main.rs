@@ -26,6 +26,7 @@ mod old_stores;
 mod prefix;
 mod regressions;
 mod resumed_commands;
+mod resumed_signers;
 mod returning_replica;
 mod reverted_leader;
 mod reviews;

@@ -16,6 +16,7 @@ mod checkpoints;
 mod controls;
 mod entry;
 mod full_ledger;
+mod growth_budget;
 mod hash_supply;
 mod leaf_checks;
 mod leases;
@@ -27,6 +28,7 @@ mod operations;
 #[cfg(test)]
 mod operations_tests;
 mod prebuilding;
+mod refusal_budget;
 mod refusals;
 mod repeated_seeds;
 mod replica_commands;

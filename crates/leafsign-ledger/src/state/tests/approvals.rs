@@ -146,6 +146,8 @@ impl Fixture {
         }
         self.require_approvals();
         let id = self.request_approval(create_messages(&["a", "b"]), &[ALICE]);
+        let successor = Box::new(create_approver(TokenHash([0xa2; 32]), "alice"));
+        self.apply_valid(create_control(ALICE, ControlEvent::CreateSuccessor(successor)));
         self.apply_valid(create_control(BOB, ControlEvent::Reject(id)));
         let events = vec![AdminEvent::Control(ControlEvent::ScheduleRetirement {
             key_index: KEY,
@@ -153,7 +155,18 @@ impl Fixture {
         })];
         let subject =
             Subject::Change { hash: self.state.hash_change(&events), description: "retire".into() };
-        self.request_approval(subject, &[ALICE, BOB]);
+        let (id, unbound_request) = self.create_request(subject);
+        let Decision::Change(change) = &unbound_request[0] else { unreachable!() };
+        let AdminEvent::Control(ControlEvent::RequestApproval(request)) = change.event.clone()
+        else {
+            unreachable!()
+        };
+        self.assert_refused(unbound_request);
+        let event = ControlEvent::RequestChangeApproval { request, events: events.clone().into() };
+        self.apply_valid(create_control(ADMIN_TOKEN, event));
+        for voter in [ALICE, BOB] {
+            self.apply_valid(create_control(voter, ControlEvent::Approve(id)));
+        }
         self.apply_valid(create_control(ADMIN_TOKEN, ControlEvent::ApplyApproved(events)));
         self.advance_time(1000);
         self.apply_valid(create_control(ADMIN_TOKEN, ControlEvent::Retire(KEY)));
@@ -294,4 +307,24 @@ fn a_checkpoint_keeps_the_owners_and_the_votes() {
     fixture.assert_refused(create_control(ALICE_AGAIN, ControlEvent::Approve(id)));
     fixture.apply_valid(create_control(BOB, ControlEvent::Approve(id)));
     assert!(fixture.try_binding(ADMIN_TEAM_ID, "a"));
+}
+
+#[test]
+fn search_for_a_message_does_not_visit_every_approved_one() {
+    let measure_search = |message_count: usize| {
+        let mut fixture = Fixture::with_quorum();
+        let texts = Vec::from_iter((0..message_count).map(|index| index.to_string()));
+        let subject = create_messages(&Vec::from_iter(texts.iter().map(String::as_str)));
+        fixture.request_approval(subject, &[ALICE, BOB]);
+        let item = SignItem { team_id: ADMIN_TEAM_ID, ..create_item("id", Verdict::Bind(0)) };
+        // The shortest of many runs is one that the scheduler has not interrupted.
+        let measure_run = |_| {
+            let start = std::time::Instant::now();
+            (0..20).for_each(|_| assert!(fixture.state.check_controls(&item, false).is_err()));
+            start.elapsed()
+        };
+        (0..200).map(measure_run).min().unwrap()
+    };
+    let (few_duration, many_duration) = (measure_search(300), measure_search(30_000));
+    assert!(many_duration < 10 * few_duration, "{many_duration:?} and {few_duration:?}");
 }
