@@ -50,9 +50,9 @@ impl Replica {
                     leader.collect_slice(job_id, upload);
                 }
             }
-            JobOutput::Certified(certificates) => {
-                if let Some((tree_id, _)) = certificates.iter().find(|(_, it)| it.is_none()) {
-                    self.scrub.record_unreadable_tree(self.now.monotonic, *tree_id);
+            JobOutput::Certified { certificates, unreadable_tree_id } => {
+                if let Some(tree_id) = unreadable_tree_id {
+                    self.scrub.record_unreadable_tree(self.now.monotonic, tree_id);
                 }
                 // A tree that failed would fail again at once.
                 let is_complete = certificates.iter().all(|(_, certificate)| certificate.is_some());

@@ -580,7 +580,8 @@ impl Read {
 
     pub fn get_queue_kind(&self) -> JobQueueKind {
         match self {
-            Self::Tree { .. } | Self::Leaves { .. } | Self::CheckTree(_) => JobQueueKind::Tree,
+            Self::Tree { .. } | Self::Leaves { .. } => JobQueueKind::Tree,
+            Self::CheckTree(_) => JobQueueKind::TreeCheck,
             Self::CheckLeaf { .. } | Self::Certify(_) | Self::HashCertificates(_) => {
                 JobQueueKind::Hash
             }

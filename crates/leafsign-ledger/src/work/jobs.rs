@@ -26,6 +26,8 @@ use crate::vault::{GeneratedKey, KeyEncryptionKey, PartialKey};
 pub enum JobQueueKind {
     /// Reads of trees, which signing waits for.
     Tree,
+    /// The search for lost hashes in a tree, which can compute the whole tree.
+    TreeCheck,
     /// Certification, and the recomputing of disputed leaves.
     Hash,
     /// The subtree roots of the slices that signers have built.
@@ -148,8 +150,12 @@ pub enum JobOutput {
         job_id: leafsign_protocol::signer::TreeJobId,
         upload: Bytes,
     },
-    /// A tree has no certificate if the applied state does not allow one yet.
-    Certified(Vec<(TreeId, Option<Bytes>)>),
+    /// A tree has no certificate if the applied state does not allow one yet, or if it is unreadable.
+    Certified {
+        certificates: Vec<(TreeId, Option<Bytes>)>,
+        /// The first tree whose records could not be read.
+        unreadable_tree_id: Option<TreeId>,
+    },
     /// `next_cursor` is `None` after the last key.
     CertificatesHashed {
         hashed_trees: Vec<HashedTrees>,
@@ -218,8 +224,9 @@ pub enum JobOutput {
 }
 
 impl JobQueueKind {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Tree,
+        Self::TreeCheck,
         Self::Hash,
         Self::Slice,
         Self::Describe,
@@ -235,7 +242,12 @@ impl JobQueueKind {
     pub fn get_thread_count(self) -> usize {
         match self {
             Self::Export => 4,
-            Self::Slice | Self::Scrub | Self::Fetch | Self::Checkpoint | Self::Idle => 1,
+            Self::TreeCheck
+            | Self::Slice
+            | Self::Scrub
+            | Self::Fetch
+            | Self::Checkpoint
+            | Self::Idle => 1,
             _ => 2,
         }
     }
@@ -246,6 +258,8 @@ impl JobQueueKind {
             Self::Tree | Self::Export => 4096,
             Self::Describe | Self::Slice => 1024,
             Self::Hash | Self::Build => 64,
+            // A refused check is requested again while its tree is unreadable.
+            Self::TreeCheck => 8,
             // The replica queues these itself.
             Self::Search | Self::Scrub | Self::Fetch | Self::Idle => self.get_thread_count(),
             Self::Checkpoint => usize::MAX,
@@ -346,10 +360,10 @@ mod tests {
         (identity.id, identity.public_key, identity.wrapped_seed) =
             (key.id, key.public_key, key.wrapped_seed);
         Arc::make_mut(&mut fixture.state.key_ids).insert(key.id, KEY);
-        fixture.state.header.key_fingerprint = None;
     }
 
-    fn create_applier(fixture: Fixture) -> Applier {
+    fn create_applier(mut fixture: Fixture) -> Applier {
+        fixture.state.header.key_fingerprint = None;
         let (file_system, parts) =
             (Arc::new(MemoryFileSystem::new()), (fixture.state, fixture.archive, 0));
         Applier::new(&create_config(), file_system, parts, |_| {}).unwrap()
@@ -389,6 +403,29 @@ mod tests {
         let JobOutput::TreeData { message, .. } = output else { panic!("{output:?}") };
         let ReplicaMessage::Leaves { leaf_hashes, .. } = *message else { panic!("{message:?}") };
         assert!(leaf_hashes.is_empty(), "the replica has computed {} bytes", leaf_hashes.len());
+    }
+
+    #[test]
+    fn tree_that_cannot_be_certified_yet_is_not_unreadable() {
+        let mut applier = create_applier(Fixture::new("h5w8/h5w8", 100));
+        let tree_id = TreeId { key_id: applier.state.get_key(KEY).identity.id, tree_index: 1 };
+        let job = create_job(&mut applier, Read::Certify(vec![tree_id]));
+        let output = job.run(&applier.get_context()).unwrap();
+        let JobOutput::Certified { certificates, unreadable_tree_id } = output else {
+            panic!("{output:?}")
+        };
+        assert_eq!((certificates, unreadable_tree_id), (vec![(tree_id, None)], None));
+    }
+
+    #[test]
+    fn check_of_a_tree_delays_no_read_and_no_certification() {
+        let mut fixture = Fixture::new("h5w8/h5w8", 100);
+        fixture.certify_trees(64);
+        let mut applier = create_applier(fixture);
+        let tree_id = TreeId { key_id: applier.state.get_key(KEY).identity.id, tree_index: 0 };
+        let admitting_kind = Read::CheckTree(tree_id).get_queue_kind();
+        assert_eq!(create_job(&mut applier, Read::CheckTree(tree_id)).queue_kind, admitting_kind);
+        assert!(![JobQueueKind::Tree, JobQueueKind::Hash].contains(&admitting_kind));
     }
 
     #[test]

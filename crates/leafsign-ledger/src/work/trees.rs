@@ -72,7 +72,7 @@ impl Applier {
         let job = match key.trees.get(&tree_index) {
             Some(tree) if tree.certificate_offset.is_none() => {
                 let tree = StoredTree::from_state(&self.state, key_index, tree_index)?;
-                Job::new(JobQueueKind::Tree, move |context| {
+                Job::new(JobQueueKind::TreeCheck, move |context| {
                     let vault = &context.key_encryption_key;
                     tree.read_summary(context, &vault.derive_signing_tree(&tree.key, tree_index)?)?;
                     Ok(JobOutput::None)
@@ -81,17 +81,14 @@ impl Applier {
             _ => {
                 let (leaves, first_leaf) =
                     (key.leaves.clone(), key.get_tree_leaves(tree_index).start);
-                self.create_tree_job(JobQueueKind::Tree, tree_id, move |tree, context| {
+                self.create_tree_job(JobQueueKind::TreeCheck, tree_id, move |tree, context| {
                     tree.read_material(context)?;
                     let params = tree.key.params.bottom();
                     let subtree_len = u64::from(params.subtree_leaf_count());
                     for index in 0..params.subtree_count() {
                         let start = first_leaf + u64::from(index) * subtree_len;
-                        match tree.read_leaf_hashes(context, index..index + 1) {
-                            Err(error)
-                                if error.is_damaged_record()
-                                    && !leaves.has_unspent(start..start + subtree_len) => {}
-                            result => _ = result?,
+                        if leaves.has_unspent(start..start + subtree_len) {
+                            tree.read_leaf_hashes(context, index..index + 1)?;
                         }
                     }
                     Ok(JobOutput::None)
@@ -160,12 +157,17 @@ impl Applier {
             tree_ids.into_iter().map(|tree_id| (tree_id, find_tree(tree_id))).collect();
         Job::new(JobQueueKind::Hash, move |context| {
             let certify = |tree: StoredTree| tree.compute_certificate(context);
+            let mut unreadable_tree_id = None;
             let certificates = trees.into_iter().map(|(tree_id, tree)| match tree.map(certify) {
                 // The leader asks again, and the scrub repairs the record meanwhile.
-                Some(Err(error)) if error.is_unavailable_record() => Ok((tree_id, None)),
+                Some(Err(error)) if error.is_unavailable_record() => {
+                    unreadable_tree_id.get_or_insert(tree_id);
+                    Ok((tree_id, None))
+                }
                 certificate => Ok((tree_id, certificate.transpose()?)),
             });
-            Ok(JobOutput::Certified(certificates.collect::<Result<_, ReplicaError>>()?))
+            let certificates = certificates.collect::<Result<_, ReplicaError>>()?;
+            Ok(JobOutput::Certified { certificates, unreadable_tree_id })
         })
     }
 
