@@ -144,6 +144,8 @@ impl Planner<'_> {
             ControlEvent::ApplyApproved(_) => unreachable!("`repeat_event` visits its events"),
             // The restore ends all approvals and all scheduled retirements.
             ControlEvent::RequestApproval(_)
+            | ControlEvent::RequestChangeApproval { .. }
+            | ControlEvent::CreateSuccessor(_)
             | ControlEvent::Approve(_)
             | ControlEvent::Reject(_)
             | ControlEvent::CancelRetirement(_)
