@@ -13,9 +13,12 @@ pub enum Mutant {
     /// I7: a replica acknowledges entries before their fsync.
     AcknowledgesBeforeSync,
     /// I11: the leader decides each copy of a change anew, unless it is among the latest accepted ones.
+    /// It includes [`Self::ResumedSignerKeepsCalls`], which would hide it.
     ForgetsOperations,
     /// I11: the leader accepts a copy that was sent before another copy was refused.
     AcceptsSupersededCopy,
+    /// I11: a signer without a gap in its own clocks keeps its calls, although it may have resumed.
+    ResumedSignerKeepsCalls,
     /// R1: a signer uses a binding without raising its mark.
     BindsBeforeRaisingMark,
     /// R1: restarted replicas elect a leader in the next term, which a lost history may have had.
@@ -28,6 +31,8 @@ pub enum Mutant {
     TrustsDecisions,
     /// D1: a leader answers for its own decisions before any peer has checked them.
     SkipsPeerCheck,
+    /// H14: a replica answers before a disk shows the commit.
+    RepliesBeforeCommitIsSaved,
     /// D4: a replica goes on although its state's digest differs from its peers'.
     IgnoresDigests,
     /// D4: a replica saves a checkpoint before a majority has its digest.
@@ -124,6 +129,8 @@ pub enum Mutant {
     RestoreChoosesSectorsAgain,
     /// G4: an import starts at the lower tree that has its first unused leaf.
     ImportsUsedLowerTree,
+    /// G4: the seed of a lost key is imported again, with other parameters.
+    ImportsLostSeed,
     /// G4: an imported key counts its sectors from the generation of the import.
     ImportsIntoFirstSector,
     /// A restore trusts records whose ceilings are below those in its data.

@@ -199,6 +199,8 @@ pub struct StatusReport {
     pub archive: Appended<Option<super::maintenance::ArchiveReport>>,
     /// Whether its disk has no room for data that can wait. False from release 0.5.0.
     pub lacks_spare_space: Appended<bool>,
+    /// The last commit that the sender's disk shows (H14).
+    pub saved_commit: Appended<Option<Mark>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -263,6 +263,7 @@ impl Peers {
                     regions: Appended::default(),
                     archive: Appended::default(),
                     lacks_spare_space: Appended::default(),
+                    saved_commit: Appended::default(),
                     replicas: Appended::default(),
                 },
             )

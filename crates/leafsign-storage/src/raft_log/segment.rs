@@ -1,4 +1,6 @@
 //! One segment file of the Raft log, and its record format.
+//!
+//! *Commit records* can follow a record. They have no index of their own, and count as its last bytes.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,6 +11,8 @@ use crate::{File, FileSystem, Result, StorageError};
 
 const NAME_PREFIX: &str = "log-";
 const HEADER_LEN: usize = 28;
+/// Set in the length field of a commit record.
+const COMMIT_FLAG: u32 = 1 << 31;
 
 pub struct Segment {
     file: Arc<dyn File>,
@@ -18,6 +22,15 @@ pub struct Segment {
     offsets: Vec<u64>,
     /// Such a file is not recycled, since a write to a part of that block would fail.
     pub has_unreadable_block: bool,
+}
+
+/// What a file shows besides its records.
+#[derive(Default)]
+pub struct ScanResult {
+    /// The highest `synced_index` of any header, including those after a damaged record.
+    pub synced_index: u64,
+    /// That of the last commit record among the valid records, or 0.
+    pub commit_count: u64,
 }
 
 impl Segment {
@@ -52,14 +65,21 @@ impl Segment {
         Ok(Self::new(file, salt, first_index))
     }
 
-    /// Takes the valid records at the start of `bytes`, which were read from `file`. Also returns the highest `synced_index` of
-    /// any record header in the file, including those after a damaged record.
-    pub fn scan(file: Arc<dyn File>, bytes: &[u8], salt: u64, first_index: u64) -> (Self, u64) {
+    /// Takes the valid records at the start of `bytes`, which were read from `file`.
+    pub fn scan(
+        file: Arc<dyn File>,
+        bytes: &[u8],
+        salt: u64,
+        first_index: u64,
+    ) -> (Self, ScanResult) {
         let mut segment = Self::new(file, salt, first_index);
-        let (mut offset, mut synced_index) = (0, 0);
-        while let Some(header) = decode_record(&bytes[offset..], salt, segment.get_next_index()) {
-            offset += HEADER_LEN + header.payload_len as usize;
-            segment.offsets.push(offset as u64);
+        let (mut offset, mut synced_index, mut commit_count) = (0, 0, 0);
+        while let Some((header, payload)) =
+            decode_record(&bytes[offset..], salt, segment.get_next_index())
+        {
+            offset += HEADER_LEN + payload.len();
+            segment.add_end_offset(&header, offset as u64);
+            commit_count = header.find_commit_count(payload).unwrap_or(commit_count);
             synced_index = synced_index.max(header.synced_index);
         }
         while let Some(window) = bytes.get(offset..offset + HEADER_LEN) {
@@ -70,7 +90,7 @@ impl Segment {
             let old_header = header.filter(|header| header.index < first_index);
             offset += old_header.map_or(1, |header| HEADER_LEN + header.payload_len as usize);
         }
-        (segment, synced_index)
+        (segment, ScanResult { synced_index, commit_count })
     }
 
     pub fn get_file(&self) -> &Arc<dyn File> {
@@ -100,27 +120,45 @@ impl Segment {
     }
 
     pub fn append_record(&mut self, synced_index: u64, payload: &[u8]) -> Result<()> {
+        self.write_record(synced_index, false, payload)
+    }
+
+    /// The segment must have a record.
+    pub fn append_commit_record(&mut self, synced_index: u64, commit_count: u64) -> Result<()> {
+        self.write_record(synced_index, true, &commit_count.to_le_bytes())
+    }
+
+    fn write_record(&mut self, synced_index: u64, is_commit: bool, payload: &[u8]) -> Result<()> {
         let header = Header {
             index: self.get_next_index(),
             synced_index,
+            is_commit,
             payload_len: payload.len() as u32,
             payload_checksum: crc32fast::hash(payload),
         };
         let record = [&header.encode(self.salt), payload].concat();
         self.file.write_at(self.len(), &record)?;
-        self.offsets.push(self.len() + record.len() as u64);
+        self.add_end_offset(&header, self.len() + record.len() as u64);
         Ok(())
+    }
+
+    fn add_end_offset(&mut self, header: &Header, end_offset: u64) {
+        if header.is_commit {
+            self.offsets.pop();
+        }
+        self.offsets.push(end_offset);
     }
 
     pub fn read_record(&self, index: u64) -> Result<Bytes> {
         let offset = self.get_offset(index);
         let record =
             self.file.read_range(offset, (self.get_offset(index + 1) - offset) as usize)?;
-        if decode_record(&record, self.salt, index).is_none() {
+        let Some((_, payload)) = decode_record(&record, self.salt, index) else {
             let detail = format!("record {index} at offset {offset} fails its checksum");
             return Err(StorageError::from_corruption(&self.get_name(), detail));
-        }
-        Ok(Bytes::from(record).slice(HEADER_LEN..))
+        };
+        let range = HEADER_LEN..HEADER_LEN + payload.len();
+        Ok(Bytes::from(record).slice(range))
     }
 
     /// Removes the records from `index` on, and any bytes after them. Does not sync.
@@ -148,17 +186,21 @@ pub fn parse_name(name: &str) -> Option<(u64, u64)> {
 }
 
 /// Returns the payloads of the consecutive intact records from `first_index` on, wherever in `bytes`
-/// they start.
-pub fn extract_records(bytes: &[u8], salt: u64, first_index: u64) -> Vec<&[u8]> {
+/// they start, and the last commit count among them.
+pub fn extract_records(bytes: &[u8], salt: u64, first_index: u64) -> (Vec<&[u8]>, u64) {
     let is_start = |offset: &usize| decode_record(&bytes[*offset..], salt, first_index).is_some();
     let mut rest = &bytes[(0..bytes.len()).find(is_start).unwrap_or(bytes.len())..];
-    let mut payloads = Vec::new();
-    while let Some(header) = decode_record(rest, salt, first_index + payloads.len() as u64) {
-        let (payload, tail) = rest[HEADER_LEN..].split_at(header.payload_len as usize);
-        payloads.push(payload);
-        rest = tail;
+    let (mut payloads, mut commit_count) = (Vec::new(), 0);
+    while let Some((header, payload)) =
+        decode_record(rest, salt, first_index + payloads.len() as u64)
+    {
+        match header.find_commit_count(payload) {
+            Some(count) => commit_count = count,
+            None => payloads.push(payload),
+        }
+        rest = &rest[HEADER_LEN + payload.len()..];
     }
-    payloads
+    (payloads, commit_count)
 }
 
 /// Returns the part of a segment's `bytes` that holds its records from `needed_index` on, and that shows
@@ -172,19 +214,22 @@ pub fn locate_needed_bytes(
     end_index: Option<u64>,
 ) -> Option<Range<usize>> {
     let measure_record = |offset: usize, index| {
-        Some(HEADER_LEN + decode_record(&bytes[offset..], salt, index)?.payload_len as usize)
+        let (header, payload) = decode_record(&bytes[offset..], salt, index)?;
+        Some((HEADER_LEN + payload.len(), header.is_commit))
     };
     let start = match needed_index {
         _ if needed_index <= first_index => 0,
         _ if end_index.is_some_and(|end_index| end_index <= needed_index) => return Some(0..0),
         _ => (0..bytes.len()).find_map(|offset| {
-            let previous_end = measure_record(offset, needed_index - 1).map(|len| offset + len);
+            let previous =
+                measure_record(offset, needed_index - 1).filter(|(_, is_commit)| !is_commit);
+            let previous_end = previous.map(|(len, _)| offset + len);
             previous_end.or(measure_record(offset, needed_index).map(|_| offset))
         })?,
     };
     let (mut end, mut index) = (start, first_index.max(needed_index));
-    while let Some(len) = measure_record(end, index) {
-        (end, index) = (end + len, index + 1);
+    while let Some((len, is_commit)) = measure_record(end, index) {
+        (end, index) = (end + len, index + u64::from(!is_commit));
     }
     if end_index != Some(index) {
         let header = bytes.get(end..end + HEADER_LEN).and_then(|it| Header::decode(it, salt));
@@ -194,30 +239,37 @@ pub fn locate_needed_bytes(
     Some(start..end.min(bytes.len()))
 }
 
-/// Returns the header if `bytes` starts with the intact record `index`.
-fn decode_record(bytes: &[u8], salt: u64, index: u64) -> Option<Header> {
+/// Returns the header and the payload if `bytes` starts with the intact record `index`, or with a
+/// commit record that precedes it.
+fn decode_record(bytes: &[u8], salt: u64, index: u64) -> Option<(Header, &[u8])> {
     let (header, rest) = bytes.split_at_checked(HEADER_LEN)?;
     let header = Header::decode(header, salt)?;
     let payload = rest.get(..header.payload_len as usize)?;
-    (header.index == index && crc32fast::hash(payload) == header.payload_checksum).then_some(header)
+    (header.index == index && crc32fast::hash(payload) == header.payload_checksum)
+        .then_some((header, payload))
 }
 
 struct Header {
     index: u64,
     /// Every record before this index was durable when this record was written.
     synced_index: u64,
+    is_commit: bool,
     payload_len: u32,
     payload_checksum: u32,
 }
 
 impl Header {
+    fn find_commit_count(&self, payload: &[u8]) -> Option<u64> {
+        self.is_commit.then(|| payload.try_into().map_or(0, u64::from_le_bytes))
+    }
+
     fn encode(&self, salt: u64) -> [u8; HEADER_LEN] {
         let mut bytes = [0; HEADER_LEN];
         let (fields, mut checksum) = bytes.split_at_mut(HEADER_LEN - 4);
         let mut output = &mut *fields;
         output.put_u64_le(self.index);
         output.put_u64_le(self.synced_index);
-        output.put_u32_le(self.payload_len);
+        output.put_u32_le(self.payload_len | if self.is_commit { COMMIT_FLAG } else { 0 });
         output.put_u32_le(self.payload_checksum);
         checksum.put_u32_le(compute_header_checksum(fields, salt));
         bytes
@@ -225,10 +277,13 @@ impl Header {
 
     fn decode(bytes: &[u8], salt: u64) -> Option<Self> {
         let mut input = bytes;
+        let (index, synced_index, len_field) =
+            (input.get_u64_le(), input.get_u64_le(), input.get_u32_le());
         let header = Self {
-            index: input.get_u64_le(),
-            synced_index: input.get_u64_le(),
-            payload_len: input.get_u32_le(),
+            index,
+            synced_index,
+            is_commit: len_field & COMMIT_FLAG != 0,
+            payload_len: len_field & !COMMIT_FLAG,
             payload_checksum: input.get_u32_le(),
         };
         // The range check keeps a search through megabytes of payload from matching by chance.

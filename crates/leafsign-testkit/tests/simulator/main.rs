@@ -28,6 +28,7 @@ mod plans;
 mod prefix;
 mod regressions;
 mod resumed_commands;
+mod resumed_signers;
 mod returning_replica;
 mod reverted_leader;
 mod reviews;

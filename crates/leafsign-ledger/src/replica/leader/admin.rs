@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use leafsign_lms::KeyParams;
 use leafsign_protocol::admin::{AdminRequest, KeySpec, KeyUpdate, TeamUpdate};
 use leafsign_protocol::limits::{MAX_NAME_LEN, MAX_RATE, check_name};
+use leafsign_protocol::operation::get_start_time_ms;
 use leafsign_protocol::{DeviceProfile, Refusal, Sectors, TeamId, TokenHash};
 
 use super::approvals::{self, authorize_events};
@@ -13,10 +14,12 @@ use super::entry::{EntryBuilder, Event};
 use super::logins::{Logins, create_login_rule, decide_login, delete_login_rule};
 use super::operations::{find_outcome, record_outcome};
 use super::prebuilding::check_prebuilt_leaves;
+use super::refusal_budget::RefusalSource;
 use super::refusals::RecentRefusals;
-use super::repeated_seeds::KeyIdentifiers;
+use super::repeated_seeds::{KeyIdentifiers, check_seed_is_not_lost};
 use super::tokens::{TokenRequest, create_token, revoke_team_token, rotate_token};
 use crate::replica::messages::KeyCreation;
+use crate::replica::stores::Stores;
 use crate::state::limits::{MAX_DESCRIPTION_BYTES, MAX_KEY_COUNT};
 use crate::state::{
     ADMIN_TEAM_ID, AdminEvent, Answer, Decision, KeyIndex, KeyPolicy, LedgerState, NewKey,
@@ -122,17 +125,33 @@ pub(super) fn decide_admin_request(
         AdminRequest::LogIn(login) => Some(login.token_hash),
         request => Some(*token_hash).filter(|_| request.is_login()),
     };
+    // No other caller's refusal can turn into a success. An evicted token's 401 must not be final.
+    let refusal_source = match &request {
+        AdminRequest::LogIn(_) => Some(RefusalSource::Login),
+        request if request.is_self_service() => {
+            entry.get_state().find_valid_token(token_hash).map(|it| RefusalSource::Team(it.team_id))
+        }
+        _ => None,
+    };
+    let creates_token = request.find_created_token().is_some();
     let result = match request {
         AdminRequest::LogIn(login) => decide_login(entry, logins, operation_id, &login),
         AdminRequest::ResumeLogin { ticket } => {
-            (logins.admission.resume_login(entry, *token_hash, &ticket)).map(|event| {
-                event
-                    .into_iter()
-                    .for_each(|it| entry.decide_change(operation_id, Some(token_hash), it))
-            })
+            (logins.admission.resume_login(entry, *token_hash, &ticket, &mut logins.growth_budget))
+                .map(|event| {
+                    event
+                        .into_iter()
+                        .for_each(|it| entry.decide_change(operation_id, Some(token_hash), it))
+                })
         }
         request => create_events(entry.get_state(), token_hash, request)
-            .and_then(|events| authorize_events(entry, operation_id, token_hash, events))
+            .and_then(|events| {
+                if creates_token {
+                    let team_id = entry.get_state().authenticate(token_hash)?.team_id;
+                    logins.growth_budget.admit_token(entry, team_id)?;
+                }
+                authorize_events(entry, operation_id, token_hash, events)
+            })
             .map(|events| {
                 for event in events {
                     refusals.record_new_rights(entry.get_state(), &event.0);
@@ -140,19 +159,26 @@ pub(super) fn decide_admin_request(
                 }
             }),
     };
-    // The signer submits the call again.
-    if result == Err(Refusal::TreeNotReady) {
+    // The signer submits the call again, or answers with 503, which is not final.
+    if matches!(
+        result,
+        Err(Refusal::TreeNotReady | Refusal::OperationExpired | Refusal::LedgerFull)
+    ) {
         return create_answer(result);
     }
     let result = result.map_err(Refusal::prepare_for_log);
     // Outcomes at the rate of cached logins would exceed the cache. A late copy of one finds its token,
-    // its revocation or no rule, or else gives the same holder the same token again.
+    // its revocation or its rule's deletion, or else gives the same holder the same token again.
     let token = added_token.and_then(|hash| entry.get_state().tokens.get(&hash));
     if result.is_ok() && token.is_some_and(|token| token.cache_sequence.is_some()) {
         return create_answer(result);
     }
-    // Anybody can cause the other refusals, so they must not grow the state.
     if result.is_ok() || is_admin {
+        record_outcome(entry, key, &result);
+    } else if let (Some(source), Some(_)) = (refusal_source, get_start_time_ms(operation_id)) {
+        if !refusals.budget.try_take(entry.get_now().monotonic, source) {
+            return create_answer(Err(Refusal::OperationExpired));
+        }
         record_outcome(entry, key, &result);
     } else {
         refusals.record_refusal(key, entry.get_state().header.clock.index);
@@ -178,6 +204,7 @@ pub(super) fn decide_key_creation(
     entry: &mut EntryBuilder,
     refusals: &mut RecentRefusals,
     identifiers: &mut KeyIdentifiers,
+    stores: &Stores,
     creation: &KeyCreation,
 ) -> Answer {
     let KeyCreation { operation_id, token_hash, spec, key } = creation;
@@ -185,7 +212,9 @@ pub(super) fn decide_key_creation(
     if result == Ok(true) {
         result = match &spec.import {
             None => identifiers.check_key_is_new(entry.get_state(), key).map(|()| true),
-            Some(import) if import.public_key == key.public_key => Ok(true),
+            Some(import) if import.public_key == key.public_key => {
+                check_seed_is_not_lost(entry.get_state(), stores, &key.public_key).map(|()| true)
+            }
             Some(_) => Err(Refusal::InvalidRequest(
                 "the public key does not match the private key: the seed yields another root"
                     .into(),

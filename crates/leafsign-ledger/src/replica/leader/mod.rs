@@ -17,6 +17,7 @@ mod command_state;
 mod controls;
 mod entry;
 mod full_ledger;
+mod growth_budget;
 mod hash_supply;
 mod leaf_checks;
 mod leases;
@@ -28,6 +29,7 @@ mod operations;
 #[cfg(test)]
 mod operations_tests;
 mod prebuilding;
+mod refusal_budget;
 mod refusals;
 mod repeated_seeds;
 mod replica_commands;
@@ -384,7 +386,7 @@ impl Leader {
     }
 
     fn finish_round(&mut self, context: &mut Context<'_>, request_bytes: usize) {
-        self.send_uploads(context.summary, request_bytes);
+        self.send_uploads(context, request_bytes);
         let is_idle_entry_due =
             self.entry.get_now().monotonic >= self.idle_since + IDLE_ENTRY_INTERVAL;
         if !is_idle_entry_due && self.entry.discard_empty_batch() {

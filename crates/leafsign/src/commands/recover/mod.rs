@@ -11,15 +11,15 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use clap::ArgGroup;
 use leafsign_protocol::operator::{
-    FormerStoreUrls, MigrationOptions, OperatorRequest, RecoveryPlan, RestoreRequest,
-    StoresAssertion,
+    DroppedEntries, FormerStoreUrls, MigrationOptions, OperatorRequest, RecoveryPlan,
+    RestoreRequest, StoresAssertion,
 };
 use leafsign_protocol::{Appended, Epoch, MAX_GENERATION, Slot, TokenHash};
 use leafsign_store::StoreUrl;
 use serde_json::{Value, json};
 
 use self::epoch_start::{find_starting_epoch, wait_for_epoch};
-use crate::commands::cluster::receipt::Receipt;
+use crate::commands::cluster::receipt::{Receipt, fetch_key_names};
 use crate::commands::cluster::status::{ClusterStatus, State};
 use crate::files::get_parent_directory;
 use crate::operator::{CallError, Operator, OperatorOptions, check_releases, expect_reply};
@@ -246,9 +246,10 @@ async fn recover_restored(
     check_highest_log(operator, None).await?;
     let (_, reply) =
         operator.call_cluster(|| OperatorRequest::PlanRestore(request.clone())).await?;
-    let shown_plan = expect_reply!(reply, RecoveryPlan)?;
+    let mut shown_plan = expect_reply!(reply, RecoveryPlan)?;
     let origin = shown_plan.origin.0.context("the plan of a restore names no cluster")?;
     check_generation_has_no_receipt(args, origin)?;
+    add_keys_of_receipt(args, origin, &mut shown_plan);
     if args.dry_run {
         return print_result(options, &describe_plan(&shown_plan), |_| format_plan(&shown_plan));
     }
@@ -262,7 +263,8 @@ async fn recover_restored(
     }
     let (slot, reply) =
         operator.call_cluster(|| OperatorRequest::PrepareRestore(request.clone())).await?;
-    let plan = expect_reply!(reply, RecoveryPlan)?;
+    let mut plan = expect_reply!(reply, RecoveryPlan)?;
+    add_keys_of_receipt(args, origin, &mut plan);
     ensure!(
         args.yes || plan.last_entry_time_ms >= shown_plan.last_entry_time_ms,
         "the replica with the latest log stopped answering, so more entries would be lost than \
@@ -289,7 +291,8 @@ async fn recover_restored(
         );
     }
     // A run that ends before this point can be repeated with its generation.
-    let receipt_path = save_receipt(args, origin, plan.epoch);
+    let key_names = plan.losses.iter().map(|loss| loss.name.clone()).collect();
+    let receipt_path = save_receipt(args, origin, plan.epoch, key_names);
     let mut text = format_plan(&plan) + &describe_next_steps(args, &receipt_path);
     if let Some(token) = &admin_token {
         text += &format!("\nThe new admin token, shown only now:\n{token}");
@@ -313,7 +316,11 @@ async fn finish_earlier_run(
     check_generation_has_no_receipt(args, origin)?;
     eprintln!("An earlier run has started generation {generation}; this one only waits for it.");
     wait_for_epoch(operator, epoch).await?;
-    let receipt_path = save_receipt(args, origin, epoch);
+    let key_names = fetch_key_names(operator).await.unwrap_or_else(|error| {
+        eprintln!("warning: the receipt lists no key: {error:#}");
+        Vec::new()
+    });
+    let receipt_path = save_receipt(args, origin, epoch, key_names);
     let text = describe_next_steps(args, &receipt_path);
     ensure!(
         !args.replace_admin_tokens,
@@ -327,11 +334,11 @@ async fn finish_earlier_run(
     print_result(options, &document, |_| text)
 }
 
-fn save_receipt(args: &Args, origin: Epoch, epoch: Epoch) -> PathBuf {
+fn save_receipt(args: &Args, origin: Epoch, epoch: Epoch, key_names: Vec<String>) -> PathBuf {
     let default_path =
         || args.operator.operator_config.with_file_name(format!("receipt-{epoch}.json"));
     let path = args.receipt_output.clone().unwrap_or_else(default_path);
-    if let Err(error) = Receipt::new(origin, epoch).save(&path) {
+    if let Err(error) = Receipt::new(origin, epoch, key_names).save(&path) {
         eprintln!("warning: {error:#}; save the receipt with `leafsign cluster receipt`");
     }
     path
@@ -386,6 +393,15 @@ fn check_generation_has_no_receipt(args: &Args, origin: Epoch) -> anyhow::Result
     }
 }
 
+/// Without the stores, only a receipt shows the keys that the data lacks.
+fn add_keys_of_receipt(args: &Args, origin: Epoch, plan: &mut RecoveryPlan) {
+    let directory = get_parent_directory(&args.operator.operator_config);
+    if let Some((receipt, _)) = Receipt::find_latest(directory, origin).filter(|_| args.stores_lost)
+    {
+        receipt.add_missing_keys(plan);
+    }
+}
+
 /// Fails before the stores are claimed if the receipt could not be saved.
 fn check_receipt_output(args: &Args) -> anyhow::Result<()> {
     anyhow::ensure!(
@@ -429,8 +445,31 @@ fn describe_plan(plan: &RecoveryPlan) -> Value {
         "suspect_keys": plan.suspect_keys,
         "keys_without_sectors": plan.keys_without_sectors,
         "held_keys": plan.held_keys,
+        "dropped": plan.dropped,
         "lost_keys": Vec::from_iter(plan.list_key_losses()),
     })
+}
+
+/// Returns whole lines, or nothing if the entries hold no binding and no change.
+fn format_dropped_entries(dropped: &DroppedEntries) -> String {
+    let DroppedEntries { entry_count, binding_count, changes, restrictions, .. } = dropped;
+    if *binding_count == 0 && changes.is_empty() {
+        return String::new();
+    }
+    let mut text = format!(
+        "The log's last entries are dropped, because nothing shows their commit: {entry_count} in all, \
+         with {binding_count} bindings, whose requests get new leaves when retried.\n"
+    );
+    for (title, descriptions) in [
+        ("These changes are dropped; repeat those that you still need", changes),
+        ("The restore makes these changes in their place", restrictions),
+    ] {
+        if !descriptions.is_empty() {
+            text += &format!("{title}:\n");
+            text.extend(descriptions.iter().map(|it| format!("  {}\n", it.escape_debug())));
+        }
+    }
+    text
 }
 
 /// Returns whole lines.
@@ -454,6 +493,7 @@ pub fn format_plan(plan: &RecoveryPlan) -> String {
         plan.chosen_slot,
         format_time(plan.last_entry_time_ms),
     );
+    text += &format_dropped_entries(&plan.dropped.0);
     if let generation @ 1.. = plan.epoch.get_generation() {
         text += &format!("The ledger goes on in generation {generation}.\n");
     }
@@ -468,7 +508,9 @@ pub fn format_plan(plan: &RecoveryPlan) -> String {
         [&plan.missing_keys.0, &plan.keys_without_sectors.0].map(BTreeSet::from_iter);
     for name in plan.list_key_losses() {
         let cause = if missing_keys.contains(name) {
-            "the stores know it, but this data lacks it; a later backup may have it"
+            "the stores or a receipt list it, but this data lacks it; a later backup may have it"
+        } else if plan.dropped.0.key_names.contains(name) {
+            "only a dropped entry creates it; a later backup may have it"
         } else if keys_without_sectors.contains(name) {
             "this data is from before it had leaves for later generations; a later backup may have them"
         } else {

@@ -8,6 +8,7 @@ mod people;
 mod provider;
 mod resent_logins;
 mod retirement;
+mod rollover;
 
 use leafsign_testkit::cluster::{Process, wait_until};
 use reqwest::Version;
