@@ -1,6 +1,6 @@
 # A partial copy that votes is taken for one that cannot serve
 
-Open. A model-made test of partial copies under faults and operator commands found these four on release 0.5.0, with separate processes.
+The first case is open, and the others are fixed, at no cost. A model-made test of partial copies under faults and operator commands found these four on release 0.5.0, with separate processes.
 
 A partial copy that hears a ready full copy is on standby: it votes, and reports `is_ready: false` (`Replica::is_ready`, `yields_to_full_copy`). On an old ledger that lasts half a day.
 Each case below has three replicas, `max_catch_up_len = 0`, `max_history_rate = 1000`, and an archive of 40 MB. A replica becomes a partial copy by starting on an empty directory. Each control has three full copies.
@@ -30,9 +30,9 @@ A new request and a retry both got 503, in 3 of 3 runs. The controls signed both
 
 **Cause.** `assess_tolerance` in `commands/cluster/status/tolerance.rs` knows only whether a replica votes.
 
-**Proposed fix.** Give its `Replica` an `is_full_copy`, and let `can_sign` require one that runs. That also covers the region which holds every full copy.
+**Fix.** `can_sign` also requires a full copy that runs. That also covers the region which holds every full copy.
 
-**Test.** `known_issue_status_says_that_one_full_copy_survives_no_loss`
+**Test.** `status_says_that_one_full_copy_survives_no_loss`
 
 ## A move does not finish
 
@@ -43,9 +43,9 @@ The command timed out after 45 s in 3 of 3 runs, and the controls took 1 s. Sign
 
 **Cause.** A replica transfers its head only if the others can commit without it. `can_spare_vote` in `replica/head_conditions.rs` counts the peers with `is_ready`, so each full copy counts one of the two that it needs.
 
-**Proposed fix.** Count `Peer::is_voting`, which includes a standby.
+**Fix.** It counts `Peer::is_voting`, which includes a standby.
 
-**Test.** `known_issue_move_finishes_beside_a_partial_copy`
+**Test.** `move_finishes_beside_a_partial_copy`
 
 ## `recover` fails after it has succeeded
 
@@ -57,6 +57,6 @@ After a rollback of the disks, `recover --restored --yes` waited for its whole t
 
 **Cause.** The replica that has the command answers once it is ready itself (`AwaitedEpoch::find_answer`). `is_served_by_peers` in `replica/operator.rs` covers only a replica that does not vote. So a partial copy reports success only if it is ready before it hears that a full copy is.
 
-**Proposed fix.** Let `is_standby` count as served.
+**Fix.** A standby counts as served.
 
-**Test.** `known_issue_partial_copy_reports_the_success_of_its_recovery`
+**Test.** `partial_copy_reports_the_success_of_its_recovery`

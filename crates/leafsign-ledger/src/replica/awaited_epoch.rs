@@ -19,7 +19,7 @@ pub struct AwaitedEpoch {
 
 impl AwaitedEpoch {
     /// Returns the answer, unless the caller must keep waiting. `is_served_by_peers` is whether the
-    /// epoch serves although this replica, which cannot use its own head, is not ready.
+    /// epoch serves although this replica, which cannot use its own head or yields to a full copy, is not ready.
     pub fn find_answer(
         &self,
         now: Duration,

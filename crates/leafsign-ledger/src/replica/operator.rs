@@ -274,7 +274,7 @@ impl Replica {
                 .peers
                 .list_statuses(now)
                 .any(|status| status.is_ready && status.vote.term.epoch == epoch)
-            && !(self.raft.has_head() && self.raft.is_voter());
+            && (self.is_standby() || !(self.raft.has_head() && self.raft.is_voter()));
         if let Some(result) =
             awaited.find_answer(now, applied_epoch, self.get_readiness(), is_served_by_peers)
         {

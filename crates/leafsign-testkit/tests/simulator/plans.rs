@@ -222,7 +222,8 @@ fn cancellation_ends_a_change_that_waits_for_the_records() {
 fn known_issue_refuses_a_third_move_into_the_store_of_a_stopped_replica() {
     assert_passes(&create_settings(), |world| {
         world.call_coordinator(create_move([3, 1, 2]))?.1.expect("the move starts");
-        let has_moved = |world: &World| matches!(world.read_object(3, ObjectName::Head(0)), Content::Head(_));
+        let has_moved =
+            |world: &World| matches!(world.read_object(3, ObjectName::Head(0)), Content::Head(_));
         assert!(world.run_until(3000, has_moved)?, "the head of ledger-0 did not move");
         stop_replica(world, 0, 20_000)?;
         world.call_coordinator(create_move([0, 1, 2]))?.1.expect("the move is given up");

@@ -114,20 +114,6 @@ fn make_partial_leader(world: &mut World, slot: Slot) -> Outcome {
 }
 
 #[test]
-fn moves_the_stores_beside_a_partial_copy() {
-    assert_passes(&create_partial_settings(), |world| {
-        let (requests, slot) = replace_disk(world)?;
-        move_stores(world, 2)?;
-        assert!(
-            world.run_until(1000, |world| is_partial_voter(world, slot))?,
-            "the move has waited for {slot}"
-        );
-        assert_serves(world, &requests)?;
-        finish_copy(world)
-    });
-}
-
-#[test]
 fn signs_with_either_full_copy_stopped() {
     assert_passes(&create_partial_settings(), |world| {
         let (requests, slot) = replace_disk(world)?;

@@ -32,23 +32,21 @@ fn known_issue_partial_copies_serve_if_no_signer_reaches_the_full_copy() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a partial copy blocks a move")]
-fn known_issue_move_finishes_beside_a_partial_copy() {
+fn move_finishes_beside_a_partial_copy() {
     assert_passes(&create_partial_settings(), |world| {
         create_partial_copies(world, &[Slot(2)])?;
         world.inject_fault(Fault::MoveStores(2));
         let is_finished = world.run_until(TIMEOUT_MS, World::is_move_finished)?;
         assert!(world.run_until(5000, |world| is_partial_voter(world, Slot(2)))?);
         sign(world, MAIN_KEY)?;
-        assert!(is_finished, "known issue: a partial copy blocks a move");
+        assert!(is_finished, "a partial copy blocks a move");
         finish_copy(world)
     });
 }
 
-/// The issue needs a full copy to become ready before ledger-0 does, so the restart is repeated.
+/// A full copy must become ready before ledger-0 does, so the restart is repeated.
 #[test]
-#[should_panic(expected = "known issue: a partial copy reports a successful recovery as refused")]
-fn known_issue_partial_copy_reports_the_success_of_its_recovery() {
+fn partial_copy_reports_the_success_of_its_recovery() {
     assert_passes(&create_partial_settings(), |world| {
         create_partial_copies(world, &[Slot(0)])?;
         for _ in 0..5 {
@@ -59,7 +57,7 @@ fn known_issue_partial_copy_reports_the_success_of_its_recovery() {
             assert!(try_sign_within(world, TIMEOUT_MS)?, "no request is signed after {reply:?}");
             assert!(
                 !matches!(&reply, Err(OperatorError::Refused(cause)) if cause.contains("did not serve")),
-                "known issue: a partial copy reports a successful recovery as refused"
+                "a partial copy reports a successful recovery as refused"
             );
             reply.expect("nothing shows a loss");
         }

@@ -3,8 +3,7 @@
 use super::*;
 
 #[test]
-#[should_panic(expected = "known issue: the status says that the only full copy may be lost")]
-fn known_issue_status_says_that_one_full_copy_survives_no_loss() {
+fn status_says_that_one_full_copy_survives_no_loss() {
     let (fixture, _) = start_aged_ledger(0.0004);
     replace_disk(&fixture, 2);
     let node = fixture.cluster.get_ledger(1);
@@ -19,6 +18,6 @@ fn known_issue_status_says_that_one_full_copy_survives_no_loss() {
     });
     assert!(
         !survived.contains(&"replica_loss".into()),
-        "known issue: the status says that the only full copy may be lost"
+        "the status says that the only full copy may be lost"
     );
 }
