@@ -42,7 +42,11 @@ pub struct MergedRecords {
 }
 
 /// The pages of one query. While a task fetches one, other threads decode and convert earlier ones.
-pub struct PagePipeline<T>(mpsc::Receiver<JoinHandle<Result<T, Error>>>);
+pub struct PagePipeline<T> {
+    receiver: mpsc::Receiver<JoinHandle<Result<T, Error>>>,
+    /// `None` once its result was taken.
+    fetcher: Option<JoinHandle<()>>,
+}
 
 impl SearchedFile {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
@@ -120,7 +124,7 @@ pub fn find_signed_leaf(
 impl<T: Send + 'static> PagePipeline<T> {
     pub fn start(client: &Client, query: AuditQuery, convert: fn(AuditPage) -> T) -> Self {
         let (client, (sender, receiver)) = (client.clone(), mpsc::channel(QUEUED_PAGE_COUNT));
-        tokio::spawn(async move {
+        let fetcher = tokio::spawn(async move {
             let mut pages = client.list_audit_pages(query);
             while let Ok(permit) = sender.reserve().await
                 && let Some(page) = pages.fetch_encoded_page().await.transpose()
@@ -132,12 +136,18 @@ impl<T: Send + 'static> PagePipeline<T> {
                 }
             }
         });
-        Self(receiver)
+        Self { receiver, fetcher: Some(fetcher) }
     }
 
     /// Returns `None` after the last page.
     pub async fn receive_page(&mut self) -> anyhow::Result<Option<T>> {
-        let Some(conversion) = self.0.recv().await else { return Ok(None) };
+        let Some(conversion) = self.receiver.recv().await else {
+            // A panic closes the channel too, and must not look like the end of the log.
+            if let Some(fetcher) = self.fetcher.take() {
+                fetcher.await?;
+            }
+            return Ok(None);
+        };
         Ok(Some(conversion.await??))
     }
 }

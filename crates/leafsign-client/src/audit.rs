@@ -29,7 +29,7 @@ pub struct AuditPages<'a> {
 impl Client {
     /// Returns one page of audit records. If it has a `gap`, lost records may have matched too.
     pub async fn search_audit(&self, query: &AuditQuery) -> Result<AuditPage, Error> {
-        self.send_with_retries(create_request(query), ADMIN_TIME, decode_json).await.result
+        self.send_with_retries(create_request(query)?, ADMIN_TIME, decode_json).await.result
     }
 
     /// Returns every page of `query`. Without a `limit`, pages have the maximum length.
@@ -50,7 +50,7 @@ impl AuditPages<'_> {
     /// next one is fetched.
     pub async fn fetch_encoded_page(&mut self) -> Result<Option<EncodedAuditPage>, Error> {
         let Some(query) = &mut self.next_query else { return Ok(None) };
-        let request = create_request(query);
+        let request = create_request(query)?;
         let (page, next_cursor) =
             self.client.send_with_retries(request, ADMIN_TIME, decode_next_cursor).await.result?;
         query.cursor = next_cursor;
@@ -65,10 +65,15 @@ impl EncodedAuditPage {
     }
 }
 
-fn create_request(query: &AuditQuery) -> Request {
-    let mut request = Request::new(Method::GET, append_query(AUDIT_PATH, query));
+fn create_request(query: &AuditQuery) -> Result<Request, Error> {
+    let path = append_query(AUDIT_PATH, query);
+    if let Err(error) = path.parse::<http::uri::PathAndQuery>() {
+        let detail = format!("the filters give a URL of {} bytes: {error}", path.len());
+        return Err(leafsign_protocol::Refusal::InvalidRequest(detail).into());
+    }
+    let mut request = Request::new(Method::GET, path);
     request.headers.insert(ACCEPT_GAPS_HEADER, HeaderValue::from_static("true"));
-    request
+    Ok(request)
 }
 
 /// Returns the page in `response` and its `next_cursor`, and decodes no record.

@@ -34,11 +34,16 @@ pub async fn sign_lines(
 ) -> (LineCounts, anyhow::Result<()>) {
     let input_name = reader.get_name().to_owned();
     let (request_sender, request_receiver) = mpsc::channel(CHANNEL_CAPACITY);
-    // It is not joined, since a pipe may block it after a failure.
+    // It is not joined, since a pipe may block it after a failure. It sends the input's end too, so
+    // that its panic does not look like one.
     std::thread::spawn(move || {
-        while let Some(chunk) = reader.read_chunk().transpose()
-            && request_sender.blocking_send(chunk).is_ok()
-        {}
+        loop {
+            let chunk = reader.read_chunk();
+            let is_last = !matches!(chunk, Ok(Some(_)));
+            if request_sender.blocking_send(chunk).is_err() || is_last {
+                break;
+            }
+        }
     });
     let (result_sender, mut result_receiver) = mpsc::channel::<Vec<SignedLine>>(CHANNEL_CAPACITY);
     let progress_bar = progress_bar.clone();
@@ -61,7 +66,7 @@ pub async fn sign_lines(
 async fn run_pipeline(
     get_client: impl AsyncFn() -> anyhow::Result<Client>,
     mut pipeline: BatchPipeline,
-    mut request_receiver: mpsc::Receiver<anyhow::Result<Vec<RequestLine>>>,
+    mut request_receiver: mpsc::Receiver<anyhow::Result<Option<Vec<RequestLine>>>>,
     result_sender: &mpsc::Sender<Vec<SignedLine>>,
     input_name: &str,
 ) -> anyhow::Result<()> {
@@ -92,8 +97,8 @@ async fn run_pipeline(
                     return Err(anyhow::Error::new(error).context(context));
                 }
             }
-            chunk = request_receiver.recv(), if can_push => match chunk {
-                Some(Ok(lines)) => {
+            chunk = request_receiver.recv(), if can_push => match chunk.expect("the reader does not panic") {
+                Ok(Some(lines)) => {
                     client = get_client().await?;
                     for RequestLine { position, request, annotations } in lines {
                         pending_lines.push_back((position, request.request_id.clone()));
@@ -101,7 +106,7 @@ async fn run_pipeline(
                     }
                 }
                 end => {
-                    input_result = Some(end.transpose().map(drop));
+                    input_result = Some(end.map(drop));
                     pipeline.flush(&client);
                 }
             },

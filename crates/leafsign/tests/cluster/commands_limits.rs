@@ -105,3 +105,9 @@ fn caliptra_key_signs_a_file_above_max_message_len() {
     fixture.write_file("image", vec![0; 300 << 10]);
     fixture.run_shell("leafsign sign --key key image");
 }
+
+#[test]
+fn refuses_a_filter_that_is_too_long_for_a_url() {
+    let command = format!("leafsign audit search --request-id {}", "x".repeat(70_000));
+    Fixture::start("h5w4").assert_failure(&command, 1, "the filters give a URL of 700");
+}
