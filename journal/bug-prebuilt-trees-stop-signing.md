@@ -18,8 +18,12 @@ The design had rejected exactly this for released slices, and kept it for unchec
 **Fix.** A replica computes nothing for a signer that can, whether a file is missing or a record is damaged.
 That changes the path of a wrongly built slice whose file only the signer's home lacks. The signer used to get no reply, and ask another replica. Now it computes another subtree than the summary has, and disputes it. The home cannot judge that without the file, and its background pass can take half an hour to reach the tree. So it now asks every peer for that one tree at once.
 
+**The first attempt was not enough.** It held in two of three runs, and collapsed in the third as before. A profile showed a second cause. The leader often asks to certify a tree just before that is allowed, and the replica took the missing certificate for an unreadable tree.
+With files missing everywhere, it then made every replica search that tree for lost hashes, every 250 ms for 10 s. Each search computed the whole tree, on the threads of the reads.
+Now only a failed read makes a tree unreadable. The searches have one thread of their own and a queue of 8, and compute only subtrees with an unspent leaf.
+
 **Cost.** A signature in such a tree costs its signer one more leaf computation, as if the tree had not been built in advance.
 
 **What remains.** `cluster status --wait` does not wait for these files, so replacing every disk in quick succession still loses them. That costs the work that was done in advance, and the retries of a wrongly built slice that was not checked yet. For signers of release 0.4.0 the replica still computes.
 
-**Tests.** `leaves_the_missing_hashes_of_an_unchecked_slice_to_the_signer`, and the simulator's `signs_with_a_faulty_tree_whose_files_only_the_home_has_lost`.
+**Tests.** `leaves_the_missing_hashes_of_an_unchecked_slice_to_the_signer`, `tree_that_cannot_be_certified_yet_is_not_unreadable`, `check_of_a_tree_delays_no_read_and_no_certification`, and the simulator's `signs_with_a_faulty_tree_whose_files_only_the_home_has_lost`.

@@ -1,13 +1,13 @@
 //! The input of `sign-batch`: one request per line.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD as BASE64;
-use leafsign_client::{BatchRequest, Message};
+use leafsign_client::{BatchRequest, FileVersion, Message};
 use leafsign_protocol::Attributes;
 use leafsign_protocol::request_id::check_id_text;
 use serde::Deserialize;
@@ -46,9 +46,28 @@ pub struct RequestLine {
     pub annotations: Attributes,
 }
 
+/// Fails once a regular file has changed, so that no line joins the bytes of two versions.
+struct UnchangedInput {
+    file: File,
+    /// `None` for a pipe or a device.
+    version: Option<FileVersion>,
+}
+
+impl Read for UnchangedInput {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        let len = self.file.read(buffer)?;
+        match &self.version {
+            Some(version) if *version != FileVersion::from(&self.file.metadata()?) => {
+                Err(std::io::Error::other("the file has changed since the command opened it"))
+            }
+            _ => Ok(len),
+        }
+    }
+}
+
 pub struct RequestReader {
     name: String,
-    reader: BufReader<File>,
+    reader: BufReader<UnchangedInput>,
     settings: SignSettings,
     /// Of the last line that was read.
     position: LinePosition,
@@ -66,9 +85,11 @@ impl RequestReader {
             false => path.display().to_string(),
         };
         let file = open_input(path).with_context(|| name.clone())?;
+        let metadata = file.metadata().ok().filter(Metadata::is_file);
+        let input = UnchangedInput { file, version: metadata.as_ref().map(FileVersion::from) };
         Ok(Self {
             name,
-            reader: BufReader::with_capacity(BUFFER_LEN, file),
+            reader: BufReader::with_capacity(BUFFER_LEN, input),
             settings,
             position: LinePosition::default(),
             line: Vec::new(),
@@ -83,7 +104,7 @@ impl RequestReader {
 
     /// Returns the length of a regular file.
     pub fn find_len(&self) -> Option<u64> {
-        let metadata = self.reader.get_ref().metadata().ok()?;
+        let metadata = self.reader.get_ref().file.metadata().ok()?;
         metadata.is_file().then_some(metadata.len())
     }
 

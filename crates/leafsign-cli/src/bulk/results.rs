@@ -8,7 +8,7 @@ use anyhow::{Context, bail, ensure};
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use indicatif::{HumanCount, ProgressBar};
-use leafsign_client::Signature;
+use leafsign_client::{FileVersion, Signature};
 use leafsign_lms::{VerifyJob, encode_hss_prefix, verify_hss_batch};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -137,6 +137,7 @@ impl ResultWriter {
     ) -> anyhow::Result<()> {
         use std::fmt::Write as _;
 
+        self.check_output()?;
         self.buffer.clear();
         for SignedLine { position, request_id, signature } in lines {
             // Written by hand, since Base64 needs no pass that escapes it.
@@ -168,7 +169,21 @@ impl ResultWriter {
     /// Makes the written lines survive a power loss.
     pub fn sync_output(&self) -> anyhow::Result<()> {
         let Output::File(file) = &self.output else { return Ok(()) };
-        sync_file(file, &self.path).with_context(|| format_write_error(&self.path))
+        sync_file(file, &self.path).with_context(|| format_write_error(&self.path))?;
+        self.check_output()
+    }
+
+    /// Fails unless the path still names the open file, and that file ends with this command's last line.
+    fn check_output(&self) -> anyhow::Result<()> {
+        let Output::File(file) = &self.output else { return Ok(()) };
+        let (opened, offset) = (file.metadata()?, (&mut &*file).stream_position()?);
+        let named = self.path.metadata().with_context(|| format_write_error(&self.path))?;
+        ensure!(
+            FileVersion::from(&named) == FileVersion::from(&opened) && opened.len() == offset,
+            "another program has replaced or changed {} during this run",
+            self.path.display()
+        );
+        Ok(())
     }
 
     fn show_progress(&self, position: LinePosition, progress_bar: &ProgressBar) {

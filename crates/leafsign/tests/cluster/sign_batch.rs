@@ -265,3 +265,30 @@ fn binary_reply_has_the_results_of_the_json_reply_in_less_than_half_its_bytes() 
     let expected: Value = serde_json::from_slice(&json_reply).unwrap();
     assert_eq!(json!({ "results": Vec::from_iter(results) }), expected);
 }
+
+#[test]
+fn signs_no_line_of_an_input_that_is_overwritten_during_the_run() {
+    let fixture =
+        Fixture::start_with_key(create_builder(), "--params h10w2/h5w2 --max-rate 100000");
+    let line_count = 20_000;
+    let format_version = |version: &str| format!("{{\"text\": \"{}\"}}\n", version.repeat(200));
+    fixture.write_file("in.jsonl", format_version("a").repeat(line_count));
+    fixture.write_file("new.jsonl", format_version("b").repeat(line_count));
+    // The command cannot read far ahead of the first line of its output.
+    let command = "leafsign sign-batch --key key in.jsonl --output - | { read; cp new.jsonl in.jsonl; wc -l; }";
+    fixture.assert_failure(command, 1, "the file has changed");
+    assert_eq!(fixture.get_status().spent, 1);
+}
+
+#[test]
+fn fails_if_its_output_is_replaced_or_shortened_during_the_run() {
+    let fixture = Fixture::start(PARAMS);
+    for change in ["cp out.jsonl copy; mv copy out.jsonl", ": > out.jsonl"] {
+        let command = format!(
+            r#"rm -f out.jsonl
+            {{ echo '{{"text": "a"}}'; until [ -s out.jsonl ]; do sleep 0.05; done; {change}; echo '{{"text": "b"}}'; }} |
+                leafsign sign-batch --key key - --output out.jsonl"#
+        );
+        fixture.assert_failure(&command, 1, "has replaced or changed out.jsonl");
+    }
+}

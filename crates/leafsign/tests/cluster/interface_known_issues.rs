@@ -1,0 +1,74 @@
+//! Known issues of the commands, the API and the keys' settings.
+
+use leafsign_testkit::cluster::wait_until;
+use serde_json::json;
+
+use crate::api_fixture::start_cluster;
+use crate::signing_fixture::Fixture;
+
+#[test]
+#[should_panic(expected = "known issue: a batch with a wrong Content-Digest is signed")]
+fn known_issue_refuses_a_batch_with_a_wrong_content_digest() {
+    let (_cluster, api) = start_cluster("");
+    let header = format!("sha-256=:{}=:", "A".repeat(43));
+    let request = api.post("/v1/keys/k/sign-batch").header("content-digest", header);
+    let status = request.json(&json!({"requests": [{"message": "AA=="}]})).send().unwrap().status();
+    assert!(status == 400 || status == 200, "{status}");
+    assert!(status == 400, "known issue: a batch with a wrong Content-Digest is signed");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a leaf signs an invalid subject")]
+fn known_issue_refuses_a_subject_that_its_string_type_cannot_hold() {
+    let fixture = Fixture::start("h5w4");
+    let command = "leafsign certificate self-sign --key key --output root.pem --subject";
+    fixture.run_shell(&format!("{command} CN=Root,C=DE"));
+    let is_signed = fixture.is_successful(&format!("{command} CN=Root,C=Größe"));
+    assert!(!is_signed, "known issue: a leaf signs an invalid subject");
+}
+
+#[test]
+#[should_panic(expected = "known issue: verify does not name the cause")]
+fn known_issue_accepts_or_names_a_cms_signature_with_an_indefinite_length() {
+    let fixture = Fixture::start("h5w4");
+    fixture.run_shell(
+        "leafsign certificate self-sign --key key --subject CN=Root --output root.pem; echo image > image
+        leafsign sign --key key --format cms --certificate root.pem image",
+    );
+    let der = fixture.read_file("image.sig");
+    assert_eq!(der[..2], [0x30, 0x82]);
+    fixture.write_file("image.sig", [&[0x30, 0x80], &der[4..], &[0, 0]].concat());
+    let error = fixture.find_error("leafsign verify --public-key root.pem image");
+    let is_clear = error.is_none_or(|error| error.contains("BER") || error.contains("indefinite"));
+    assert!(is_clear, "known issue: verify does not name the cause");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the held leaves cover the whole key")]
+fn known_issue_refuses_held_leaves_that_leave_no_usable_leaf() {
+    let fixture = Fixture::start("h5w4");
+    let command = "leafsign key create --params h10w4 --recovery-leaves 128 --held-leaves";
+    fixture.run_shell(&format!("{command} 800 usable"));
+    let is_created = fixture.is_successful(&format!("{command} 1000 unusable"));
+    assert!(!is_created, "known issue: the held leaves cover the whole key");
+}
+
+#[test]
+#[should_panic(expected = "known issue: HTTP/2 sends no 100 Continue")]
+fn known_issue_answers_expect_100_continue_over_http_2() {
+    let (cluster, api) = start_cluster("");
+    let get_headers = |version: &str| {
+        let mut command = std::process::Command::new("curl");
+        command.args(["--silent", "--dump-header", "-", "--output", "/dev/null", version]);
+        command.args(["--header", "Expect: 100-continue", "--data-binary", "message"]);
+        command.args(["--oauth2-bearer", &api.token, "--cacert"]).arg(cluster.get_ca_path());
+        command.arg(format!("{}/v1/keys/k/sign", api.endpoint));
+        wait_until("curl gets a signature", || {
+            let headers = String::from_utf8(command.output().unwrap().stdout).unwrap();
+            headers.contains(" 200").then_some(headers)
+        })
+    };
+    assert!(get_headers("--http1.1").starts_with("HTTP/1.1 100"));
+    let headers = get_headers("--http2");
+    assert!(headers.starts_with("HTTP/2 100"), "known issue: HTTP/2 sends no 100 Continue");
+}
