@@ -45,7 +45,7 @@ pub(super) struct CeilingManager {
     ceiling_ids: Vec<CeilingId>,
     /// The keys that have been used since the latest write began.
     active_keys: BTreeSet<KeyIndex>,
-    /// The hashed IDs of the requests that found no leaf.
+    /// The hashed IDs of the requests that found no leaf, or their hashed messages if those need approvals.
     waiting_ids: BTreeMap<KeyIndex, BTreeMap<TeamId, BTreeSet<u64>>>,
     /// Leaves that the leases of sessions with a `min_lease_len` lack.
     requested_counts: BTreeMap<KeyIndex, u64>,

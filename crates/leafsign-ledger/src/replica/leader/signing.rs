@@ -264,6 +264,11 @@ impl Leader {
                 return Err(Verdict::Defer { awaits_tree: false });
             }
         }
+        // An approved message signs once, so its requests wait for one leaf at a time (S2).
+        let id = match key.find_quorum() {
+            Some(_) => self.id_hasher.hash_one(item.message_digest),
+            None => id,
+        };
         let Some(leaf) = self.leases.find_leased_leaf(
             &mut self.entry,
             &mut self.ceilings,
