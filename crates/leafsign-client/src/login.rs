@@ -2,10 +2,10 @@
 
 use http::Method;
 use leafsign_protocol::admin::TokenRole;
-use leafsign_protocol::derive_secret;
 use leafsign_protocol::http::{LoginBody, LoginRuleList, NewToken};
 use leafsign_protocol::login::LoginRule;
 use leafsign_protocol::people::{IdentityProvider, IdentityProviderList};
+use leafsign_protocol::{ErrorCode, derive_secret};
 
 use crate::admin::ADMIN_TIME;
 use crate::connection::Request;
@@ -51,9 +51,10 @@ impl Client {
     pub async fn delete_login_rule(&self, name: &str) -> Result<(), Error> {
         let request = Request::new(Method::DELETE, format_path("login-rule", name, "")?);
         self.send_identified(request, ADMIN_TIME, decode_no_content).await?.result?;
-        check_deletion(
-            self.list_login_rules().await?.iter().any(|rule| rule.name == name),
-            "login rule",
-        )
+        match self.list_login_rules().await {
+            // The rule has issued the caller's own token.
+            Err(error) if error.get_code() == Some(ErrorCode::Unauthenticated) => Ok(()),
+            rules => check_deletion(rules?.iter().any(|rule| rule.name == name), "login rule"),
+        }
     }
 }

@@ -79,6 +79,7 @@ pub fn match_reply(
                 AdminRequest::LogIn(_)
                     | AdminRequest::RevokeToken { .. }
                     | AdminRequest::RevokeOwnToken
+                    | AdminRequest::DeleteLoginRule { .. }
                     | AdminRequest::RotateOwnToken { .. }
             );
             let is_hidden = || {

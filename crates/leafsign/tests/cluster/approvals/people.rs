@@ -134,3 +134,11 @@ fn revocation_of_a_leaked_token_names_its_successor() {
     let expected = format!("leafsign token revoke boot {id}");
     cluster.assert_failure(&format!("leafsign token revoke {leaked}"), 1, &expected);
 }
+
+#[test]
+fn deletion_of_the_caller_s_own_login_rule_succeeds() {
+    let cluster = ReleaseCluster::start();
+    let manager = cluster.format_person_command("dee", "platform");
+    cluster.run_shell(&format!("{manager} login-rule delete managers"));
+    cluster.assert_failure(&format!("{manager} login-rule list"), 1, "no login rule matches");
+}
