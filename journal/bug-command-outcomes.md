@@ -1,6 +1,6 @@
 # Six commands report a wrong outcome, or wait without need
 
-**Found by** a model-made test of the command and the Python package, on real processes of release 0.5.0. **Open.** Each showed in 3 of 3 runs, and not in one run of its control.
+**Found by** a model-made test of the command and the Python package, on real processes of release 0.5.0. **Five are open.** Each showed in 3 of 3 runs, and not in one run of its control.
 
 ## `sign --wait` ignores another approval of its files
 
@@ -36,11 +36,7 @@ After `certificate self-sign --output root.pem`, `audit search --file root.pem` 
 
 ## Deleting one's own login rule fails
 
-An admin logs in by a rule, and runs `login-rule delete` on it. The first attempt deletes the rule, but the command exits with 1 after 20 s, with an unknown outcome. Control: another rule.
-
-`shows_state` (`crates/leafsign-ledger/src/replica/requests/matching.rs`) hides the reply from the ended token, although it has no state. It should exempt `DeleteLoginRule`, and `delete_login_rule` in the client should accept 401 for the list that follows.
-
-**Test.** `known_issue_reports_the_deletion_of_the_caller_s_own_login_rule`
+This one is [fixed](bug-status-is-not-the-outcome.md).
 
 ## Python reads no public key of a sealed ledger
 

@@ -1,6 +1,6 @@
-# Requests without an approval raise a key's ceiling
+# Requests without an approval raised a key's ceiling
 
-Open. A model-made test of approvals with restores found it on release 0.5.0, with separate processes. Refused requests must raise no ceiling, because a restore skips every leaf below it.
+A model-made test of approvals with restores found it on release 0.5.0, with separate processes. Refused requests must raise no ceiling, because a restore skips every leaf below it.
 
 1. Create an `h10w4` key that requires one approval, and grant it to a team.
 2. Approve one message, and take a backup.
@@ -15,8 +15,11 @@ At 895, `recover` reports that the key "can never sign again", and needs `--acce
 The approval is used up only when a request is bound. Until the key has a lease, all 1,000 requests pass `check_controls`, and `defer_request` in `replica/leader/signing.rs` counts each as waiting.
 `count_admissible` in `replica/leader/ceiling_manager.rs` limits the waiting requests by quotas, the team's rate and held leaves, but not by approvals.
 
-## Proposed fix
+## Fix
 
-For a key that requires approvals, count a waiting request under its approval and message instead of its request ID. The copies then count once, also against the key's rate.
+For a key that requires approvals, all waiting requests of a team for one message count as one, also against the key's rate. The same run then reserved 3 leaves.
 
-The test is `known_issue_requests_without_an_approval_raise_no_ceiling`.
+A limit by the team's count of unused approved messages would still let one message stand for all the others. An exact count per message would need another search of the approvals for each waiting request.
+The cost is that an approval which lists one message many times gets its leaves over several writes of the record.
+
+The test is `requests_without_an_approval_raise_no_ceiling`.

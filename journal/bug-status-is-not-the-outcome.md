@@ -7,7 +7,7 @@
 | A team's `token rotate`, or a login, got 403, and a later copy took effect. | The state recorded only admins' refusals, since anybody can cause the others. | It records those of every valid token and of every login, within a budget. Beyond that, a refusal becomes 503. | `copies_of_a_team_s_refused_change_and_of_a_refused_login_stay_refused`, `refusals_beyond_a_team_s_budget_are_not_final_and_add_no_state` |
 | An applied change got 404 once its team or token was gone. | The reply was built from the present state. | A revocation succeeds without its token. Any other such change gets 503. | `retry_of_an_applied_change_gets_no_4xx_after_its_subject_is_deleted` |
 | The retry of a login got 409 while its token was evicted, or after its revocation. | It found its own ID taken. | An evicted token gets its ticket again. A revoked one gets 503. | `copy_of_a_cached_login_succeeds_while_its_token_is_evicted` |
-| An admin deleted the rule of her own login, and the command failed after 20 s. | The reply was hidden from a token that had ended, although it shows no state. | That reply is sent, and the client's check accepts a 401. | `deletion_of_the_caller_s_own_login_rule_succeeds` |
+| An admin deleted the rule of her own login, and the command failed after 20 s. | The reply was hidden from a token that had ended, although it shows no state. | That reply is sent, and the client's check accepts a 401. | `reports_the_deletion_of_the_caller_s_own_login_rule` |
 
 The 401 of an unknown token is not recorded, because a signer repeats that call after it has presented the token's ticket.
 

@@ -3,8 +3,7 @@
 use super::*;
 
 #[test]
-#[should_panic(expected = "known issue: requests without an approval raise the ceiling")]
-fn known_issue_requests_without_an_approval_raise_no_ceiling() {
+fn requests_without_an_approval_raise_no_ceiling() {
     let cluster = ReleaseCluster::start();
     cluster.require_approvals();
     let job = cluster.format_job_command();
@@ -19,5 +18,5 @@ fn known_issue_requests_without_an_approval_raise_no_ceiling() {
     expect_json(api.post("/v1/keys/key/sign-batch").json(&body), 200);
     let status = cluster.get_status();
     assert_eq!(status.spent, 1);
-    assert!(status.reserved <= 32, "known issue: requests without an approval raise the ceiling");
+    assert!(status.reserved <= 32, "{status:?}");
 }

@@ -43,15 +43,3 @@ fn known_issue_stops_waiting_once_another_approval_covers_the_files() {
         "known issue: the job waits although its file is approved"
     );
 }
-
-#[test]
-#[should_panic(expected = "known issue: the applied deletion is reported as a failure")]
-fn known_issue_reports_the_deletion_of_the_caller_s_own_login_rule() {
-    let cluster = ReleaseCluster::start();
-    let manager = cluster.format_person_command("carol", "platform");
-    let error = cluster.find_error(&format!(
-        "echo 'timeout_ms = 5000' >> no-token.toml; {manager} login-rule delete managers"
-    ));
-    assert!(!cluster.run_shell("leafsign login-rule list").contains("managers"), "{error:?}");
-    assert_eq!(error, None, "known issue: the applied deletion is reported as a failure");
-}

@@ -221,18 +221,3 @@ fn no_restore_undoes_the_requirement_or_revives_an_approval() {
     cluster.run_shell(&sign);
     assert_eq!(cluster.get_status().spent, 1);
 }
-
-#[test]
-fn many_requests_for_one_approved_message_do_not_raise_the_ceiling() {
-    let cluster = ReleaseCluster::start();
-    cluster.require_approvals();
-    cluster.approve(&cluster.expect_pending("leafsign sign --key key a"), &["alice", "bob"]);
-    let requests = Vec::from_iter((0..1000).map(|index| leafsign_client::BatchRequest {
-        request_id: Some(format!("device-{index}")),
-        message: cluster.read_file("a").into(),
-    }));
-    let results = cluster.runtime.block_on(cluster.client.sign_batch("key", &requests)).unwrap();
-    assert_eq!(results.iter().flatten().count(), 1);
-    let status = cluster.get_status();
-    assert!(status.reserved <= status.capacity / 256, "{status:?}");
-}

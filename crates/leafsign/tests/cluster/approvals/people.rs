@@ -136,9 +136,10 @@ fn revocation_of_a_leaked_token_names_its_successor() {
 }
 
 #[test]
-fn deletion_of_the_caller_s_own_login_rule_succeeds() {
+fn reports_the_deletion_of_the_caller_s_own_login_rule() {
     let cluster = ReleaseCluster::start();
-    let manager = cluster.format_person_command("dee", "platform");
-    cluster.run_shell(&format!("{manager} login-rule delete managers"));
-    cluster.assert_failure(&format!("{manager} login-rule list"), 1, "no login rule matches");
+    let manager = cluster.format_person_command("carol", "platform");
+    let error = cluster.find_error(&format!("{manager} login-rule delete managers"));
+    assert!(!cluster.run_shell("leafsign login-rule list").contains("managers"), "{error:?}");
+    assert_eq!(error, None);
 }
