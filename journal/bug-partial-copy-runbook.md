@@ -23,6 +23,7 @@ That does not help if the backup or the snapshot ends before the records that th
 - `cluster repair-archive` copies the unfetched segments from other data directories. It writes placeholders for the rest only if the operator states their exact length. The existing runbook for lost records follows.
 
 The first version filled only the missing segments, and left the halves of the records at a gap's ends as damage. In the simulator, a partial copy that fetched those halves then had not finished after 20 s. The placeholders now cover them too.
+On real processes, 2 of 5 completed copies then never served. They had kept the checksums of fetched records that were now placeholders, and took those spans for misplaced. The command now removes these checksums.
 
 Two histories have valid records at one offset, so checksums do not show that a source fits. The partial copy's history must have the mark of the source's checkpoint.
 That hash can be among the missing records. The source then fits if it has the same origin and the same latest restore, since only a restore forks the committed entries. A rollback of both the disks and the stores that nothing has detected defeats this test, and has already reused leaves.

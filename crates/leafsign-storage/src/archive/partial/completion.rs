@@ -74,6 +74,12 @@ impl Archive {
         let (segments, parts) = (&*self.reader.catalog.segments, self.select_sources(sources)?);
         let (whole_parts, short_parts): (Vec<_>, Vec<_>) =
             parts.iter().partition(|part| part.len == segments.segment_len);
+        if let Some(last) = short_parts.last() {
+            // An earlier process can have indexed fetched bytes. Placeholders would contradict their spans.
+            let checksums = &self.reader.catalog.checksums;
+            checksums.remove_prefix((last.number + 1) * segments.segment_len + SEARCH_LEN)?;
+            checksums.write_file()?;
+        }
         for part in whole_parts {
             write_segment(segments, part.number, &part.read_bytes()?)?;
         }

@@ -4,7 +4,7 @@ use leafsign_protocol::{Mark, Slot};
 
 use super::partitions::{create_small_options, open_partitioned};
 use super::*;
-use crate::{FetchLimits, FetchResult, HistoryRequest};
+use crate::{FetchLimits, FetchResult, HistoryRequest, RecordSource};
 
 const COUNT: u64 = 1500;
 const DEMANDS_ONLY: FetchLimits = FetchLimits { demanded_len: 1 << 20, background_len: 0 };
@@ -118,6 +118,30 @@ fn answers_lookups_from_a_small_part_of_the_history() {
     }
     let missing_len = replica.archive.create_reader().find_partial_copy().unwrap().missing_len;
     assert!(missing_len > source.archive.len() * 3 / 4, "only {missing_len} bytes are missing");
+}
+
+/// A copy without an adopted index computes the checksums of fetched records, which a restart discards.
+/// The source's file has the same ones.
+#[test]
+fn completed_copy_keeps_no_checksum_of_the_records_in_its_gap() {
+    let mut source = Replica::create_empty(1);
+    source.archive.set_history_hash(Some(*b"hash"));
+    source.append_bindings(0..3);
+    let len = source.saved_len;
+    source.append_bindings(3..COUNT);
+    let mut replica = Replica::create_partial(&source);
+    let checksums = read_file(&source.disk, "archive-checksums");
+    replace_file(&replica.disk, "archive-checksums", &checksums);
+    replica.restart().unwrap();
+
+    let Replica { disk, options, archive, saved_len } = replica;
+    archive
+        .complete_partial_copy(&[RecordSource { file_system: share_disk(&source.disk), len }])
+        .unwrap();
+    let archive = open_partitioned(&disk, &options, saved_len).unwrap();
+    for number in [0, 2, COUNT - 1] {
+        assert_eq!(find_number(&archive, number).unwrap(), Some(create_binding(number, number)));
+    }
 }
 
 /// The source had not read the record when it sent its bytes.
