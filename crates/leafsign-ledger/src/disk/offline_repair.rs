@@ -100,5 +100,5 @@ fn read_state(file_system: &dyn FileSystem) -> Result<(LedgerState, u64), Replic
 }
 
 fn refuse(cause: &str) -> ReplicaError {
-    StorageError::InvalidArgument(cause.into()).into()
+    ReplicaError::InvalidConfig(cause.into())
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use leafsign_ledger::storage::{OsFileSystem, StorageOptions};
+use leafsign_protocol::operator::Role;
 use leafsign_protocol::signer::Readiness;
 use tokio::task::block_in_place;
 
@@ -37,15 +38,20 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
-    let mut is_serving = false;
+    let mut has_partial_majority = false;
     if let Some(path) = &args.operator_config {
         let status = ClusterStatus::collect(&Operator::connect(path, Duration::ZERO).await?).await;
-        is_serving = matches!(status.state, State::Ready | State::Degraded);
+        let is_serving = matches!(status.state, State::Ready | State::Degraded);
+        let statuses = status.replicas.iter().filter_map(|row| row.status.as_ref());
+        let partial_count = statuses
+            .clone()
+            .filter(|it| it.catch_up.0.is_some() && it.role != Role::Detached)
+            .count();
+        has_partial_majority =
+            status.state != State::Sealed && 2 * partial_count > status.replicas.len();
         // Partial copies serve, but can fetch their old records only from a restored replica.
-        let has_source = status
-            .replicas
-            .iter()
-            .filter_map(|row| row.status.as_ref())
+        let has_source = statuses
+            .into_iter()
             .any(|it| it.readiness == Readiness::Ready && it.catch_up.0.is_none());
         ensure!(
             !(is_serving && has_source),
@@ -89,7 +95,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         anyhow::Ok((restore_point, is_partial))
     })?;
 
-    let next_step = match is_serving {
+    let next_step = match has_partial_majority {
         true => {
             "Start this replica. It catches up, and supplies the old records to the partial copies."
                 .into()
