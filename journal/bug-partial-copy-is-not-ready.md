@@ -1,6 +1,6 @@
 # A partial copy that votes is taken for one that cannot serve
 
-The first case is open, and the others are fixed, at no cost. A model-made test of partial copies under faults and operator commands found these four on release 0.5.0, with separate processes.
+All are fixed. A model-made test of partial copies under faults and operator commands found these four on release 0.5.0, with separate processes.
 
 A partial copy that hears a ready full copy is on standby: it votes, and reports `is_ready: false` (`Replica::is_ready`, `yields_to_full_copy`). On an old ledger that lasts half a day.
 Each case below has three replicas, `max_catch_up_len = 0`, `max_history_rate = 1000`, and an archive of 40 MB. A replica becomes a partial copy by starting on an empty directory. Each control has three full copies.
@@ -16,9 +16,9 @@ The status said only `degraded: not a full copy yet`. Stopping ledger-0 makes it
 **Cause.** `yields_to_full_copy` in `replica/history_routing.rs` asks only whether a full copy is ready, not whether a signer reaches it. So the two replicas that the signers reach stay `not ready`.
 They cannot take the lead either: `find_handover_cause` returns before `NoTreeBuilder` for a peer that is not ready, and `PartialArchive` would hand the lead back.
 
-**Proposed fix.** Do not yield to a full copy whose health report shows no signer while this replica has one. Rank `NoTreeBuilder` above `PartialArchive`. Let the status say that no signer has a session.
+**Fix.** A partial copy that hears a tree builder yields only to a full copy that hears one too, and `NoTreeBuilder` ranks above `PartialArchive`.
 
-**Test.** `known_issue_partial_copies_serve_if_no_signer_reaches_the_full_copy`
+**Test.** `partial_copies_serve_if_no_signer_reaches_the_full_copy`
 
 ## The status says that the only full copy may be lost
 

@@ -7,6 +7,7 @@ use leafsign_protocol::{Address, Priority, Slot};
 
 use super::history_copy::{HistoryEvent, HistorySource};
 use super::messages::PeerMessage;
+use super::peers::Peer;
 use super::{Action, Replica};
 use crate::storage::{FetchLimits, HistoryRequest};
 use crate::work::{ApplyTask, Caller, ExchangeResult, Job, Read, Task};
@@ -21,11 +22,15 @@ impl Replica {
     }
 
     /// Returns whether a ready peer looks requests up without a fetch. Signers and the leadership then
-    /// move there.
+    /// move there, so that peer must hear a signer if this replica does.
     pub(super) fn yields_to_full_copy(&self) -> bool {
+        let is_reached = |peer: &Peer| {
+            peer.find_health().is_none_or(|health| health.has_tree_builder)
+                || !self.signers.list_connected().any(|signer| signer.is_tree_builder)
+        };
         self.is_partial()
             && (self.peers.list_answering(self.now.monotonic))
-                .any(|peer| peer.get_status().is_ready && !peer.is_partial())
+                .any(|peer| peer.get_status().is_ready && !peer.is_partial() && is_reached(peer))
     }
 
     pub(super) fn describe_history_copy(&self) -> Option<CatchUpStatus> {

@@ -43,10 +43,10 @@ enum HandoverCause {
     UnusableStores,
     /// The leader cannot look up the requests of the keys in its prefix.
     UnverifiedPrefix,
-    /// The leader's lookups wait for fetches.
-    PartialArchive,
     /// Only the leader assigns tree jobs, so every key runs out of built leaves.
     NoTreeBuilder,
+    /// The leader's lookups wait for fetches.
+    PartialArchive,
     Latency,
 }
 
@@ -133,14 +133,14 @@ fn find_handover_cause(own: &LeaderView, peer: &Peer) -> Option<HandoverCause> {
         (false, true) => return None,
         _ => {}
     }
-    match (own.is_partial, peer.is_partial()) {
-        (true, false) => return Some(HandoverCause::PartialArchive),
-        (false, true) => return None,
-        _ => {}
-    }
     match (own.health.has_tree_builder, peer.find_health().map(|it| it.has_tree_builder)) {
         (false, Some(true)) => return Some(HandoverCause::NoTreeBuilder),
         (true, Some(false)) => return None,
+        _ => {}
+    }
+    match (own.is_partial, peer.is_partial()) {
+        (true, false) => return Some(HandoverCause::PartialArchive),
+        (false, true) => return None,
         _ => {}
     }
     // Every region's latency depends on the leader's round trips.

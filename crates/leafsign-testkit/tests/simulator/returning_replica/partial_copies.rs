@@ -287,8 +287,9 @@ fn completes_a_partial_copy_from_a_recent_snapshot() {
         world.inject_fault(Fault::TakeSnapshot);
         let (new_requests, full, partial) = lose_the_only_full_copy(world)?;
         assert_eq!(world.complete_partial_copy(partial, &[(0, full)]).unwrap().missing_len, 0);
-        world.wait_for_recovery()?;
+        world.run_for(5000)?;
         finish_copy(world)?;
+        world.wait_for_recovery()?;
         assert!(world.list_slots().into_iter().all(|slot| world.has_all_records(slot)));
         assert_serves(world, &old_requests)?;
         assert_signed(world, &new_requests)
@@ -334,6 +335,7 @@ fn completes_no_partial_copy_from_a_history_that_a_restore_has_dropped() {
 fn lagging_replica_copies_all_that_it_lacks_before_it_votes() {
     assert_passes(&create_partial_settings(), |world| {
         keep_signing(world, 2000)?;
+        assert!(world.run_until(TIMEOUT_MS, |world| world.find_leader().is_some())?);
         let slot = rank_slots(world)[2];
         kill(world, vec![NodeId::Replica(slot)], FAULT_DURATION_MS);
         sign_old_requests(world)?;

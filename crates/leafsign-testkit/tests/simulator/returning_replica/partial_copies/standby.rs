@@ -17,8 +17,7 @@ fn create_partial_copies(world: &mut World, slots: &[Slot]) -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "known issue: partial copies yield to an unreachable full copy")]
-fn known_issue_partial_copies_serve_if_no_signer_reaches_the_full_copy() {
+fn partial_copies_serve_if_no_signer_reaches_the_full_copy() {
     assert_passes(&create_partial_settings(), |world| {
         create_partial_copies(world, &[Slot(1), Slot(2)])?;
         let (replica, signer) = (NodeId::Replica(Slot(0)), NodeId::Signer(0));
@@ -26,7 +25,15 @@ fn known_issue_partial_copies_serve_if_no_signer_reaches_the_full_copy() {
         cut_links(world, vec![replica], vec![signer], Cut::Drop, FAULT_DURATION_MS);
         let is_signed = try_sign_within(world, TIMEOUT_MS)?;
         assert!(is_partial_voter(world, Slot(1)) && is_partial_voter(world, Slot(2)));
-        assert!(is_signed, "known issue: partial copies yield to an unreachable full copy");
+        assert!(is_signed, "partial copies yield to an unreachable full copy");
+        // Only a leader that a signer reaches gets new trees.
+        assert!(
+            world.run_until(TIMEOUT_MS, |world| world
+                .find_leader()
+                .is_some_and(|it| it != Slot(0)))?
+        );
+        keep_signing(world, 10_000)?;
+        assert_ne!(world.find_leader(), Some(Slot(0)));
         finish_copy(world)
     });
 }
