@@ -11,7 +11,8 @@ use leafsign_protocol::signer::Readiness;
 use crate::commands::cluster::status::{ClusterStatus, State};
 use crate::operator::Operator;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The statuses can share a slow link with the copies.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const PRINT_INTERVAL: Duration = Duration::from_secs(5);
 
 fn list_statuses(status: &ClusterStatus) -> impl Iterator<Item = &ReplicaStatus> + Clone {
