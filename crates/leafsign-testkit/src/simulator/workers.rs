@@ -7,7 +7,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use leafsign_ledger::disk::CopyProgress;
 use leafsign_ledger::state::LedgerState;
-use leafsign_ledger::storage::{Archive, FileSystem, RaftLog};
+use leafsign_ledger::storage::{Archive, FileSystem, InstalledHashes, RaftLog};
 use leafsign_ledger::work::{
     Applier, ApplyOutput, ApplyQueue, ApplyTask, BlockedTasks, Completion, Job, JobQueueKind,
     LogTask, LogWriter, Task,
@@ -66,6 +66,8 @@ pub struct WorkersImage {
     copy: Option<CopyProgress>,
     /// The replica has dispatched their entries, and does not dispatch them again.
     blocked_tasks: BlockedTasks,
+    /// The disk holds them only once the verification of the prefix has ended.
+    installed_hashes: Option<InstalledHashes>,
 }
 
 impl Workers {
@@ -111,7 +113,12 @@ impl Workers {
         max_delay_ms: u64,
     ) -> Result<Self, ReplicaError> {
         let log_files = RaftLog::open(disk.clone(), &config.storage)?;
-        let archive = Archive::open(disk.clone(), &config.storage, image.copied_len)?;
+        let mut archive = Archive::open(disk.clone(), &config.storage, image.copied_len)?;
+        if let Some(InstalledHashes { hashes, is_accepted, .. }) = image.installed_hashes
+            && archive.create_reader().get_installed_hashes().is_none()
+        {
+            archive.install_hashes(hashes, is_accepted)?;
+        }
         let parts = (log_files, (image.state, archive, image.install_count));
         let mut workers = Self::new(config, disk, parts, rng, max_delay_ms)?;
         workers.applier.adopt_copy(image.copy, image.archive_len);
@@ -134,6 +141,7 @@ impl Workers {
             install_count: summary.install_count,
             copied_len: self.applier.get_archive().len(),
             copy: summary.copy,
+            installed_hashes: summary.prefix.and_then(|prefix| prefix.installed),
             blocked_tasks: self.applier.copy_blocked_tasks(),
         })
     }

@@ -6,8 +6,8 @@ use leafsign_protocol::Slot;
 use leafsign_protocol::mutants::Mutant;
 use leafsign_protocol::operator::{OperatorError, OperatorRequest};
 use leafsign_testkit::simulator::{
-    Answer, Fault, MAIN_KEY, NodeId, Property, Request, SecondCluster, Settings, World,
-    run_scenario,
+    Answer, Fault, MAIN_KEY, NodeId, Property, Request, SecondCluster, Settings, StalledWorkers,
+    World, run_scenario,
 };
 
 use crate::script::*;
@@ -273,5 +273,33 @@ fn keeps_its_disk_if_the_source_of_a_catch_up_has_a_misplaced_binding() {
         world.finish_prefix()?;
         world.forget_sign_requests();
         Ok(())
+    });
+}
+
+/// The case of seed 800060351 on release 0.5.0: the simulator's image lacked the hashes that were not saved yet.
+#[test]
+fn memory_snapshot_resumes_in_each_step_of_the_verification() {
+    assert_passes(&create_prefix_settings(), |world| {
+        keep_signing(world, 1000)?;
+        let is_verifying = |world: &World| {
+            !world.has_prefix_anchor()
+                || world.list_statuses().any(|status| status.archive_verification.0.is_some())
+        };
+        world.finish_upgrade();
+        let mut snapshot_count = 0;
+        while is_verifying(world) {
+            // Each snapshot finishes one step.
+            let (slots, workers) = (vec![Slot(0)], StalledWorkers::Applier);
+            world.inject_fault(Fault::StallWorkers { slots, workers, duration_ms: 100 });
+            assert!(snapshot_count < 1000, "the verification does not end");
+            world.inject_fault(Fault::TakeSnapshot);
+            world.run_for(5)?;
+            snapshot_count += 1;
+        }
+        (0..snapshot_count).try_for_each(|snapshot| {
+            let nodes = vec![NodeId::Replica(Slot(0))];
+            world.inject_fault(Fault::RevertMemory { nodes, snapshot, lag_duration_ms: 100 });
+            world.run_for(50)
+        })
     });
 }
