@@ -148,6 +148,26 @@ fn resumed_bootstrap_recreates_no_former_store() {
     });
 }
 
+/// One snapshot repeats the placeholders, and a later one then finds them as it remembers them.
+#[test]
+fn shows_limit_of_two_snapshots_of_one_command_that_resume_in_turn() {
+    let report = run_scenario(0, create_settings(), |world| {
+        prepare_generation(world)?;
+        move_stores(world, 2)?;
+        keep_signing(world, 2000)?;
+        for first_snapshot in 0..SNAPSHOT_COUNT {
+            world.inject_fault(Fault::EraseDisks(FIRST_STORES.map(NodeId::Store).collect()));
+            for snapshot in first_snapshot..SNAPSHOT_COUNT {
+                resume_replicas(world, &[Slot(0)], snapshot);
+                world.run_for(30)?;
+            }
+        }
+        Ok(())
+    });
+    let violation = report.violation.expect("the second snapshot replaces a placeholder");
+    assert!(violation.description.contains("a head went from"), "{violation}");
+}
+
 /// The restore fails because the stores refuse its writes, and `--nothing-lost` then succeeds.
 #[test]
 fn resumed_restore_that_had_failed_does_not_stop_the_ledger() {
