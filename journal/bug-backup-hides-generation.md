@@ -1,6 +1,6 @@
 # Bug: an incomplete backup hides a used generation
 
-Found by a model-made test of the operator's tools, on the processes of release 0.5.0. Status: open.
+Found by a model-made test of the operator's tools, on the processes of release 0.5.0. Status: fixed.
 
 ## Steps
 
@@ -16,11 +16,15 @@ The stated limit is a number whose every trace is lost. Here the restored backup
 
 ## Cause
 
-`verify_backup.rs` and `restore.rs` in `crates/leafsign/src/commands/cluster/` print the generation of the selected restore point. Only `--json` lists the others.
+`verify_backup.rs` and `restore.rs` in `crates/leafsign/src/commands/cluster/` printed the generation of the selected restore point. Only `--json` listed the others.
 By reading, selecting an earlier restore point with `--generation` hides it in the same way.
 
-## Proposed fix
+## Fix
 
-Print the highest generation of any manifest or checkpoint, also if the verification fails. Let `cluster restore` save it in the data directory, so that `recover` refuses that number.
+Both commands warn of the latest generation of any manifest or checkpoint, also if they then fail. A warning alone can be missed, so `cluster restore` appends that epoch to the replica's metadata.
+The replica reports it as a restore that it has heard of, which needs no new message. So the status shows it, and any coordinator refuses the number. A restore in the earlier generation must [abandon it](bug-generation-accepted-twice.md).
+The note ends when the disk becomes eligible. A restore has then put a number at least as high into the state. If the replica instead catches up with a running ledger, only the warning remains.
 
-Test: `known_issue_shows_the_generation_of_a_skipped_restore_point`
+Both commands read each checkpoint that has no intact manifest. Release 0.5.0 ignores the appended field.
+
+Tests: `shows_the_generation_of_a_skipped_restore_point`, `backup_shows_a_generation_whose_restore_points_it_cannot_restore`

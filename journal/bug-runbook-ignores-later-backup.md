@@ -1,6 +1,6 @@
 # Bug: the runbooks prefer an old disk to a later backup
 
-Found by a model-made test of the operator's tools, on the processes of release 0.5.0. Status: open.
+Found by a model-made test of the operator's tools, on the processes of release 0.5.0. Status: fixed.
 
 ## Steps
 
@@ -12,10 +12,11 @@ All 50 retries got a second leaf, and the key was no longer frozen, in 2 of 2 ru
 
 ## Cause
 
-"Disks were rolled back" mentions a later backup only in its last step, as one to leave behind. Neither the status nor the plan of `recover` mentions one.
+"Disks were rolled back" mentioned a later backup only in its last step, as one to leave behind. Neither the status nor the plan of `recover` mentioned one.
 
-## Proposed fix
+## Fix
 
-Let both runbooks compare the plan's time with that of `verify-backup`, and restore the backup onto one replica if it is later. Let the plan give that advice whenever entries are lost.
+Both runbooks compare the plan's time with that of `verify-backup`, and restore the backup onto one replica if it is later. The plan gives that advice whenever entries are lost.
+The ledger cannot compare the times itself, since an old disk has no record of later backups.
 
-Test: `known_issue_advises_a_later_backup_before_a_restore_from_old_disks`
+Test: `advises_a_later_backup_before_a_restore_from_old_disks`

@@ -136,7 +136,15 @@ impl SourceOptions {
                 "warning: skipping {name}, which has no manifest, and is damaged or lacks records"
             );
         }
-        let restore_point = (backup.select_restore_point(self.generation))
+        let selection = backup.select_restore_point(self.generation);
+        let later_epoch = backup.find_later_epoch(selection.as_ref().ok().copied());
+        if let Some(epoch) = later_epoch.with_context(describe_failure)? {
+            eprintln!(
+                "warning: other objects of this backup are of recovery generation {}, so that number is used",
+                epoch.get_generation()
+            );
+        }
+        let restore_point = selection
             .map_err(|error| suggest_restore_point(&backup, error))
             .with_context(describe_failure)?
             .clone();

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use leafsign_protocol::LogPosition;
+use leafsign_protocol::{Epoch, LogPosition};
 
 use super::checkpoint::decode_checkpoint;
 use super::manifest::{CHECKPOINT_PREFIX, MANIFEST_PREFIX, compute_hash, parse_number};
@@ -36,6 +36,18 @@ impl Backup {
             }
         }
         Ok(unusable_names)
+    }
+
+    /// Returns the latest epoch of any manifest or checkpoint, even one that cannot be restored, if it is
+    /// of a later generation than `restore_point`, or else than generation 0.
+    pub fn find_later_epoch(&self, restore_point: Option<&RestorePoint>) -> Result<Option<Epoch>> {
+        let mut latest = self.list_restore_points().map(|it| it.mark.epoch()).max();
+        for (name, number) in self.list_unlisted_checkpoints() {
+            latest = latest
+                .max(self.read_restore_point_header(&name, number)?.map(|it| it.mark.epoch()));
+        }
+        let generation = restore_point.map_or(0, |it| it.mark.epoch().get_generation());
+        Ok(latest.filter(|epoch| epoch.get_generation() > generation))
     }
 
     /// Returns the names and the numbers of the manifests that cannot be read.

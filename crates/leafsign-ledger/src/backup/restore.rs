@@ -153,6 +153,7 @@ impl Backup {
         if let Some(name) = names.iter().find(|name| !(is_interrupted && is_restored_file(name))) {
             return Err(refuse(format!("the data directory is not empty: it holds {name}")));
         }
+        let later_epoch = leafsign_protocol::Appended(self.find_later_epoch(Some(restore_point))?);
         let copy_files = || {
             names.iter().try_for_each(|name| target.remove_file(name))?;
             target.create_file(RESTORE_MARKER)?;
@@ -164,7 +165,7 @@ impl Backup {
             archive.wait_for_indexes()?;
             write_checkpoint(&*target, Some(&checkpoint))?;
             // Last: a replica treats data without metadata as damaged.
-            write_metadata(&*target, &Metadata::default())?;
+            write_metadata(&*target, &Metadata { later_epoch, ..Metadata::default() })?;
             target.remove_file(RESTORE_MARKER)?;
             Ok(target.sync_directory()?)
         };

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use leafsign_protocol::operator::Checkpoint;
-use leafsign_protocol::{decode, encode};
+use leafsign_protocol::{Appended, Epoch, decode, encode};
 use serde::{Deserialize, Serialize};
 
 pub use self::copy::CopyProgress;
@@ -65,6 +65,14 @@ pub struct Metadata {
     /// Whether this disk holds its own committed promotion, and so counts toward a cold start (R5).
     pub is_quorum_eligible: bool,
     pub damage: Damage,
+    /// After `cluster restore`, until the disk is eligible: the backup's latest epoch, if that is of a later
+    /// generation than the restored data. It may be the only evidence that this number is used (G2).
+    pub later_epoch: Appended<Option<Epoch>>,
+}
+
+impl Metadata {
+    pub const ELIGIBLE: Self =
+        Self { is_quorum_eligible: true, damage: Damage::None, later_epoch: Appended(None) };
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
@@ -211,7 +219,7 @@ fn continues_checkpoint(
 
 /// Makes the next start quarantine the files.
 pub fn mark_damaged(file_system: &dyn FileSystem) -> Result<(), ReplicaError> {
-    write_metadata(file_system, &Metadata { is_quorum_eligible: false, damage: Damage::Detected })
+    write_metadata(file_system, &Metadata { damage: Damage::Detected, ..Metadata::default() })
 }
 
 /// Writes `metadata` again if its file is damaged.

@@ -107,7 +107,7 @@ pub fn upgrade_metadata(
     if lacks_checkpoint {
         upgrade_checkpoint(file_system, options, None)?;
     }
-    write_metadata(&**file_system, &Metadata { is_quorum_eligible, damage })
+    write_metadata(&**file_system, &Metadata { is_quorum_eligible, damage, ..Metadata::default() })
 }
 
 /// Replaces `old` by the provisional state at the end of the log, and returns its checkpoint.

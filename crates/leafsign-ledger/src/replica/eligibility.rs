@@ -1,5 +1,7 @@
 //! Whether this replica's disk counts toward a quorum if the heads are ever lost.
 
+use leafsign_protocol::Epoch;
+
 use crate::disk::{Damage, Metadata};
 
 #[derive(Clone, Debug)]
@@ -22,6 +24,11 @@ impl QuorumEligibility {
         self.metadata.damage != Damage::None
     }
 
+    /// See [`Metadata::later_epoch`].
+    pub fn find_later_epoch(&self) -> Option<Epoch> {
+        self.metadata.later_epoch.0
+    }
+
     /// Returns whether the caller must start the write that makes the disk eligible.
     pub fn request_write(&mut self) -> bool {
         !self.is_eligible() && !std::mem::replace(&mut self.is_write_requested, true)
@@ -30,7 +37,7 @@ impl QuorumEligibility {
     /// Ignores a write that was requested for a history that has since been discarded.
     pub fn finish_write(&mut self) {
         if self.is_write_requested {
-            self.metadata = Metadata { is_quorum_eligible: true, damage: Damage::None };
+            self.metadata = Metadata::ELIGIBLE;
         }
     }
 }

@@ -100,11 +100,13 @@ impl Replica {
     fn get_authentic_marks(&self) -> ObservedMarks {
         let (header, mut observed) = (&self.summary.header, self.signers.get_authentic_marks());
         let wall_time_ms = header.clock.wall_time_ms;
+        let later_epoch =
+            self.eligibility.find_later_epoch().filter(|it| !header.has_abandoned(*it));
         observed.merge(&ObservedMarks {
             answered: self.get_confirmed_mark().map(|mark| AnsweredMark { mark, wall_time_ms }),
-            last_restore: header.last_restore,
+            last_restore: header.last_restore.max(later_epoch),
             activity_time_ms: wall_time_ms,
-            highest_epoch: self.raft.get_vote().term.epoch,
+            highest_epoch: later_epoch.unwrap_or_default().max(self.raft.get_vote().term.epoch),
         });
         observed
     }

@@ -10,10 +10,9 @@ use super::Completion;
 use super::jobs::{Job, JobOutput, JobQueueKind};
 use crate::ReplicaError;
 use crate::consensus::Entry;
-use crate::disk::{self, Damage, HistoryEpochs, Metadata};
+use crate::disk::{self, HistoryEpochs, Metadata};
 use crate::storage::{FileSystem, RaftLog};
 
-const ELIGIBLE_METADATA: Metadata = Metadata { is_quorum_eligible: true, damage: Damage::None };
 /// After a shorter fsync, the heads' writes outlast any wait that would pay off.
 const MIN_SLOW_SYNC_DURATION: Duration = Duration::from_millis(8);
 const MAX_COMMIT_WAIT: Duration = Duration::from_millis(50);
@@ -137,11 +136,11 @@ impl LogWriter {
                 LogTask::SetQuorumEligible(epochs) => {
                     self.files.create_sync_job().run()?;
                     disk::remove_replaced_files(&*self.file_system, epochs)?;
-                    disk::write_metadata(&*self.file_system, &ELIGIBLE_METADATA)?;
+                    disk::write_metadata(&*self.file_system, &Metadata::ELIGIBLE)?;
                     completions.push(Completion::QuorumEligible);
                 }
                 LogTask::RepairFiles => {
-                    disk::repair_metadata(&*self.file_system, &ELIGIBLE_METADATA)?;
+                    disk::repair_metadata(&*self.file_system, &Metadata::ELIGIBLE)?;
                     self.files.repair_manifest()?;
                 }
                 LogTask::Discard => {

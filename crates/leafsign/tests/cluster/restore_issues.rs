@@ -1,11 +1,10 @@
-//! Known issues of what the commands of a restore tell the operator.
+//! What the commands of a restore tell the operator.
 
 use crate::generations::fixture::{ONE_LEVEL, SignatureChecker, Site};
 use crate::recovery_fixture::{ROLLED_BACK, RecordedCluster};
 
 #[test]
-#[should_panic(expected = "known issue: an incomplete restore point hides its generation")]
-fn known_issue_shows_the_generation_of_a_skipped_restore_point() {
+fn shows_the_generation_of_a_skipped_restore_point() {
     let (site, mut checker) = (Site::start(), SignatureChecker::default());
     checker.create_key(&site, 0, "key", ONE_LEVEL);
     checker.sign_round(&site, 0, &["key"]);
@@ -22,15 +21,11 @@ fn known_issue_shows_the_generation_of_a_skipped_restore_point() {
         leafsign cluster verify-backup --backup {backup:?} 2>&1 || true"
     ));
     assert!(output.contains("restore point 2"), "{output}");
-    assert!(
-        output.contains("generation 1"),
-        "known issue: an incomplete restore point hides its generation"
-    );
+    assert!(output.contains("generation 1"), "{output}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restore from old disks does not mention a later backup")]
-fn known_issue_advises_a_later_backup_before_a_restore_from_old_disks() {
+fn advises_a_later_backup_before_a_restore_from_old_disks() {
     let mut recorded = RecordedCluster::start();
     recorded.fixture.cluster.ledgers.iter().for_each(|node| node.copy_data("old"));
     recorded.sign_round();
@@ -40,6 +35,6 @@ fn known_issue_advises_a_later_backup_before_a_restore_from_old_disks() {
     let plan = recorded.run_shell("leafsign recover --restored --dry-run 2>&1");
     assert!(
         status.lines().take(1).chain(plan.lines()).any(|line| line.contains("backup")),
-        "known issue: a restore from old disks does not mention a later backup"
+        "{status}\n{plan}"
     );
 }

@@ -493,6 +493,9 @@ pub fn format_plan(plan: &RecoveryPlan) -> String {
         plan.chosen_slot,
         format_time(plan.last_entry_time_ms),
     );
+    if plan.is_restore.0 {
+        text += "If a backup ends later than this log, restore it on one replica first.\n";
+    }
     text += &format_dropped_entries(&plan.dropped.0);
     if let generation @ 1.. = plan.epoch.get_generation() {
         text += &format!("The ledger goes on in generation {generation}.\n");

@@ -329,3 +329,29 @@ fn ledger_abandons_the_generation_that_sealed_it_and_keeps_its_number() {
     production.start_generation(2, "");
     checker.sign_round(&production, 2, KEYS);
 }
+
+#[test]
+fn backup_shows_a_generation_whose_restore_points_it_cannot_restore() {
+    let (site, mut checker) = start_production();
+    let backup = site.take_backup("backup");
+    site.lose_stores();
+    site.restart_from_backup(&backup);
+    site.start_generation(1, "");
+    checker.sign_round(&site, 1, KEYS);
+    site.take_backup("backup");
+    // The second step leaves only the checkpoint of generation 1.
+    for prefix in ["archive", "manifest"] {
+        site.run_shell(&format!("rm $(ls {backup:?}/{prefix}-* | tail -1)"));
+        let output =
+            site.run_shell(&format!("leafsign cluster verify-backup --backup {backup:?} 2>&1"));
+        assert!(output.contains("was in recovery generation 0"), "{output}");
+        assert!(output.contains("are of recovery generation 1"), "{output}");
+    }
+
+    site.lose_stores();
+    site.restart_from_backup(&backup);
+    site.assert_failure(&format_generation_command(1), 1, "shows generation 1");
+    assert_eq!(site.cluster.get_cluster_status()["highest_generation"], 1);
+    site.start_generation(2, "");
+    checker.sign_round(&site, 2, KEYS);
+}
