@@ -2,9 +2,7 @@
 //! per region. No request is retried. `--nocapture` prints central's, west's and europe's.
 
 use leafsign_protocol::Slot;
-use leafsign_testkit::simulator::{
-    Fault, NodeId, Settings, Stop, StoreDegradation, World, run_scenario,
-};
+use leafsign_testkit::simulator::{Fault, NodeId, Settings, Stop, StoreDegradation, World};
 
 use crate::failover::{
     ALL_SIGNERS, assert_latency_with, create_regional_settings, is_leader_central,
@@ -64,37 +62,14 @@ fn stays_below_the_limit_when_the_leader_loses_power() {
 
 /// A request waits for three writes in turn. The successor's own vote
 /// and the mark of its empty first entry would each add one.
-///
-/// The phase of the fault changes the result by as much as one write does. So the limit holds for the mean
-/// of several phases, and no single one may exceed it by more than the 10 ms between two requests.
 #[test]
 fn failover_waits_for_no_avoidable_write_of_a_slow_store() {
-    const PHASE_COUNT: u64 = 12;
-    for replica_count in [3, 5] {
-        let mut latencies_ms = Vec::new();
-        for seed in 0..PHASE_COUNT {
-            let report = run_scenario(seed, create_signing_settings(replica_count), |world| {
-                assert!(world.run_until(10_000, is_leader_central)?, "the leader is not central");
-                world.measure_max_latencies(ALL_SIGNERS, 1000 + 23 * seed)?;
-                let (leader, until_ms) =
-                    (rank_replicas(world)[0], world.now_ms + FAULT_DURATION_MS);
-                let degradation = StoreDegradation { delay_ms: 20, until_ms, ..Default::default() };
-                world.inject_fault(Fault::DegradeStores {
-                    store_indexes: vec![0, 1, 2],
-                    degradation,
-                });
-                let fault = create_power_loss(vec![leader], 3000);
-                latencies_ms.extend(measure_fault(world, &[1, 2], fault)?.into_iter().max());
-                Ok(())
-            });
-            assert_eq!(report.violation, None, "{replica_count} replicas, seed {seed}");
-        }
-        let mean_ms = latencies_ms.iter().sum::<u64>() / PHASE_COUNT;
-        assert!(
-            mean_ms <= 455 && latencies_ms.iter().all(|latency_ms| *latency_ms <= 465),
-            "{replica_count} replicas: {latencies_ms:?} ms"
-        );
-    }
+    assert_latency_with(create_signing_settings, [(3, 455), (5, 455)], |world, leader| {
+        let until_ms = world.now_ms + FAULT_DURATION_MS;
+        let degradation = StoreDegradation { delay_ms: 20, until_ms, ..Default::default() };
+        world.inject_fault(Fault::DegradeStores { store_indexes: vec![0, 1, 2], degradation });
+        measure_fault(world, &[1, 2], create_power_loss(vec![leader], 3000))
+    });
 }
 
 /// With the timeout that follows repeated false suspicions, it would take over 600 ms.
