@@ -134,3 +134,12 @@ fn revocation_of_a_leaked_token_names_its_successor() {
     let expected = format!("leafsign token revoke boot {id}");
     cluster.assert_failure(&format!("leafsign token revoke {leaked}"), 1, &expected);
 }
+
+#[test]
+fn reports_the_deletion_of_the_caller_s_own_login_rule() {
+    let cluster = ReleaseCluster::start();
+    let manager = cluster.format_person_command("carol", "platform");
+    let error = cluster.find_error(&format!("{manager} login-rule delete managers"));
+    assert!(!cluster.run_shell("leafsign login-rule list").contains("managers"), "{error:?}");
+    assert_eq!(error, None);
+}
