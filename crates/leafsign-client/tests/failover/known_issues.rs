@@ -56,7 +56,8 @@ async fn known_issue_starts_only_the_calls_that_a_slow_link_can_carry() {
     const SIGNER_COUNT: usize = 12;
     let mocks = MockSigners::start(SIGNER_COUNT, |_| Action::Hang).await;
     let client = create_pinned_client(&mocks);
-    let (mut pipeline, mut request_count) = (BatchPipeline::new("key", 0..SIGNER_COUNT), 0);
+    let (mut pipeline, mut request_count) =
+        (BatchPipeline::new("key", 0..SIGNER_COUNT).assume_unlimited_leaves(), 0);
     while !pipeline.is_full() {
         push_message(&mut pipeline, &client, 10);
         request_count += 1;
@@ -90,7 +91,8 @@ async fn known_issue_retries_a_long_message_while_the_rate_limit_admits_others()
     })
     .await;
     mocks.config.timeout_ms = 3000;
-    let (client, mut pipeline) = (create_pinned_client(&mocks), BatchPipeline::new("key", [0]));
+    let (client, mut pipeline) =
+        (create_pinned_client(&mocks), BatchPipeline::new("key", [0]).assume_unlimited_leaves());
     push_message(&mut pipeline, &client, 600_000);
     (0..SHORT_MESSAGE_COUNT).for_each(|_| push_message(&mut pipeline, &client, 10));
     let results = collect_results(pipeline, &client).await;
@@ -111,7 +113,8 @@ async fn known_issue_fails_over_within_the_selected_region() {
         .await;
     mocks.add_region("west", 0..1);
     mocks.add_region("east", 1..3);
-    let (client, mut pipeline) = (create_pinned_client(&mocks), BatchPipeline::new("key", 1..3));
+    let (client, mut pipeline) =
+        (create_pinned_client(&mocks), BatchPipeline::new("key", 1..3).assume_unlimited_leaves());
     (0..4 * GROUP_REQUEST_COUNT).for_each(|_| push_message(&mut pipeline, &client, 10));
     assert_eq!(collect_results(pipeline, &client).await.len(), 4 * GROUP_REQUEST_COUNT);
     assert!(
