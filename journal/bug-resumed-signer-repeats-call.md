@@ -27,9 +27,14 @@ The signer dropped its calls only at a gap of 10 s in its own clocks. A resumed 
 - That version also still created the cancelled key in the simulator. When the first link reset, the signer sent a copy on the second, which delivered it just before its own reset. So a key creation gets a further copy only after a later heartbeat was answered.
 - Reads and admins' changes survive a loss of all links, since the state records a change's outcome. They end too if the process has lost time, because a request that was still in its socket gets another ID in each history.
 
+A model-made test of that fix found two faults in it, on real processes:
+
+- A request to a starting signer with an empty disk hung for 30 s. Its pinned mark preceded everything, and the leader's deferral looks like a missing tree, so the signer held it. The unit test had answered with no result instead. A deferred pinned request now ends at its deadline, and a first link is no sign by itself.
+- A call that first has its token checked, such as a long message, was admitted as new after the resumption. A request now keeps the count of discontinuities from the arrival of its head.
+
 ## Cost
 
-- A login, a team's own change or a key creation that waits through the loss of all links now gets 503 when the first link returns. The same holds just after a signer's start, and after each restart of a single replica. The clients retry it. A request to sign gets 503 there only if the leader still defers it 450 ms after its arrival.
+- A login, a team's own change or a key creation that waits through the loss of all links now gets 503 when the first link returns. The same holds after each restart of a single replica, and for any request whose body is still arriving. The clients retry it. A request to sign gets 503 there only if the leader still defers it 450 ms after its arrival.
 - A replica that reconnects can be used one heartbeat, 100 ms, later than before.
 - A forward step of a replica's clock by over 250 ms ends the changes that wait at that moment with 503.
 

@@ -27,7 +27,8 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use crate::SignerConfig;
 use crate::budget::Allocation;
 use crate::core::{
-    Action, CallId, Client, Context, Core, Input, SavedState, Time, create_unavailable_problem,
+    Action, CallId, Client, Context, Core, Input, SavedState, Time, create_discontinuity_problem,
+    create_unavailable_problem,
 };
 use crate::jobs::{SignJob, SignJobError, SignReceipt, Signature, StreamHasher, sign_messages};
 use crate::page_thread::PageThread;
@@ -184,32 +185,49 @@ impl Engine {
     }
 
     /// Submits requests that arrived together, and returns their results in the same order.
+    /// They are refused unless `discontinuity_count`, from their arrival, is still the core's (I11).
     pub fn request_signatures(
         &self,
         connection_id: u64,
+        discontinuity_count: u64,
         requests: impl IntoIterator<Item = (SignRequest, Message)>,
     ) -> Vec<PendingSignature> {
         let mut receivers = Vec::new();
         self.take_step(|state| {
+            let is_stale = state.core.get_discontinuity_count() != discontinuity_count;
             let add_call = |(request, message)| {
                 let (reply, receiver) = oneshot::channel();
                 receivers.push(receiver);
-                (state.add_caller(Caller::Sign(SignCaller { message, reply })), request)
+                if is_stale {
+                    _ = reply.send(Err(create_discontinuity_problem()));
+                    return None;
+                }
+                Some((state.add_caller(Caller::Sign(SignCaller { message, reply })), request))
             };
-            Input::Sign { connection_id, calls: requests.into_iter().map(add_call).collect() }
+            Input::Sign {
+                connection_id,
+                calls: requests.into_iter().filter_map(add_call).collect(),
+            }
         });
         receivers
     }
 
+    /// Only a read may have arrived at another `discontinuity_count` than the core's (I11).
     pub async fn request_admin(
         &self,
         connection_id: u64,
+        discontinuity_count: u64,
         token_hash: TokenHash,
         request: AdminRequest,
         identity: Option<CallIdentity>,
     ) -> Result<AdminReply, Problem> {
         let (reply, receiver) = oneshot::channel();
         self.take_step(|state| {
+            let has_effect = request.is_change() || matches!(request, AdminRequest::CreateKey(_));
+            if has_effect && state.core.get_discontinuity_count() != discontinuity_count {
+                _ = reply.send(Err(create_discontinuity_problem()));
+                return Input::Timeout;
+            }
             let call_id = state.add_caller(Caller::Admin(reply));
             Input::Admin { connection_id, call_id, token_hash, request, identity }
         });

@@ -3,7 +3,8 @@
 //! Such a process holds calls that the original has answered since, and their callers seem to wait.
 //! Its own clocks need not show a gap. But the original has used its links, so each of them resets,
 //! however young the snapshot is. If the original has sent nothing, the replicas' clocks show the
-//! snapshot's age.
+//! snapshot's age. A process that has had no link yet relies on its clocks, and on the ledger's
+//! report that another process has opened its session.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use std::time::Duration;
 use leafsign_protocol::Slot;
 use leafsign_protocol::signer::CONGESTION_DELAY;
 
-use super::{HEARTBEAT_INTERVAL, LEDGER_TIMEOUT};
+use super::{HEARTBEAT_INTERVAL, LEDGER_TIMEOUT, Time};
 
 /// A shorter step of a replica's clock, or a shorter pause of this process, is ignored.
 const MAX_TIME_STEP: Duration = CONGESTION_DELAY;
@@ -47,6 +48,8 @@ pub(super) struct Continuity {
     /// For each unconfirmed link, when the first heartbeat that it has answered was sent.
     new_links: BTreeMap<Slot, Duration>,
     offsets: BTreeMap<Slot, ClockOffset>,
+    /// Whether this process has had a link, or was paused before its first one.
+    may_have_original: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -69,6 +72,7 @@ impl Continuity {
     /// Call it at each step, with the monotonic times of the previous step and of this one.
     pub fn record_step(&mut self, previous: Duration, now: Duration) {
         if now > previous + HEARTBEAT_INTERVAL + MAX_TIME_STEP {
+            self.may_have_original = true;
             for link in self.links.values_mut().filter(|link| !link.is_silent(previous)) {
                 link.pause_ended_at = Some(now);
             }
@@ -101,14 +105,18 @@ impl Continuity {
     /// Records the reply, with `wall_time_ms`, to the heartbeat that was sent at `sent_at`.
     pub fn record_reply(
         &mut self,
-        now: Duration,
+        time: Time,
         slot: Slot,
         sent_at: Duration,
         wall_time_ms: u64,
     ) -> LinkState {
+        let now = time.monotonic;
+        let is_behind = wall_time_ms > time.wall_ms + MAX_TIME_STEP.as_millis() as u64;
+        let is_start = !std::mem::replace(&mut self.may_have_original, true) && !is_behind;
         let max_ms = compute_offset_ms(wall_time_ms, sent_at);
         self.offsets.insert(slot, ClockOffset { max_ms, measured_at: now });
-        let state = self.confirm_link(now, slot, sent_at);
+        let state =
+            if is_start { LinkState::Continuous } else { self.confirm_link(now, slot, sent_at) };
         if state != LinkState::Unconfirmed {
             let pause_ended_at = self.links.get(&slot).and_then(|link| link.pause_ended_at);
             let pause_ended_at = pause_ended_at.filter(|ended_at| sent_at < *ended_at);

@@ -86,10 +86,14 @@ impl Core {
         let Some(heartbeat) = self.replicas.record_reply(now, slot, &reply) else {
             return;
         };
-        match self.continuity.record_reply(now, slot, heartbeat.sent_at, wall_time_ms) {
+        match self.continuity.record_reply(context.time, slot, heartbeat.sent_at, wall_time_ms) {
             LinkState::Continuous => {}
             LinkState::Unconfirmed => return,
             LinkState::Discontinuous => self.refuse_stale_calls(Discontinuity::LinksLost, context),
+        }
+        // Only another process can have opened the session.
+        if reply.is_session_open && !self.session.is_requested {
+            self.refuse_stale_calls(Discontinuity::TimeLost, context);
         }
         let removed_slots = reply.replicas.0.map(|replicas| self.replicas.adopt_replicas(replicas));
         self.set_readiness(slot, reply.readiness);

@@ -383,7 +383,8 @@ impl Core {
     }
 
     /// Counts the signs that this process may have resumed from a memory snapshot. Its monotonic
-    /// clock does not show the age of what it has cached at a lower count.
+    /// clock does not show the age of what it has cached at a lower count, and its original may have answered a
+    /// request that arrived at a lower count.
     pub fn get_discontinuity_count(&self) -> u64 {
         self.discontinuity_count
     }
@@ -660,6 +661,12 @@ impl Context<'_> {
     fn run(&mut self, job: Job, priority: Priority) {
         self.actions.push(Action::Run { job, priority });
     }
+}
+
+pub(crate) fn create_discontinuity_problem() -> Problem {
+    create_unavailable_problem(
+        "this signer was paused or had lost its links, so the outcome is unknown",
+    )
 }
 
 pub(crate) fn create_overload_problem() -> Problem {

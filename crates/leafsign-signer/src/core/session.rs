@@ -14,6 +14,8 @@ pub(super) struct Session {
     pub id: SessionId,
     state: State,
     has_opened: bool,
+    /// Whether this process has submitted a command for it.
+    pub is_requested: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -33,7 +35,7 @@ pub(super) enum SessionCommand {
 
 impl Session {
     pub fn new(id: SessionId) -> Self {
-        Self { id, state: State::Opening, has_opened: false }
+        Self { id, state: State::Opening, has_opened: false, is_requested: false }
     }
 
     /// Returns whether the ledger has ever opened this session, even if it has expired since.

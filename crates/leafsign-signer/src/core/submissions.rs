@@ -229,6 +229,7 @@ impl Core {
         if let Some(command) = self.session.get_needed_command()
             && !self.submissions.has_session_command(command)
         {
+            self.session.is_requested = true;
             self.submissions.add_payload(Payload::Session(command), now + LEDGER_TIMEOUT);
         }
         self.submissions.start_admin_calls(now, self.replicas.get_backlog_delay(home));

@@ -50,6 +50,8 @@ pub(super) struct Caller {
     pub is_http2: bool,
     pub token_hash: TokenHash,
     pub client: Client,
+    /// The core's when the request's head arrived.
+    pub discontinuity_count: u64,
     identity: Option<CallIdentity>,
     /// Of a token that the ledger may have evicted.
     ticket: Option<Box<str>>,
@@ -91,12 +93,16 @@ impl Caller {
         let token = find_bearer_token(headers);
         let (token_hash, ticket) =
             (token.map(TokenHash::from_token), token.and_then(tickets::find_ticket));
-        let known_client = api.engine.read_core(|core| match core.check_accepting() {
-            Err(problem) if !(tolerates_seal && problem.code == ErrorCode::LedgerSealed) => {
-                Err(problem)
-            }
-            _ => Ok(token_hash.and_then(|hash| core.find_client(&hash))),
-        })?;
+        let (known_client, discontinuity_count) =
+            api.engine.read_core(|core| match core.check_accepting() {
+                Err(problem) if !(tolerates_seal && problem.code == ErrorCode::LedgerSealed) => {
+                    Err(problem)
+                }
+                _ => Ok((
+                    token_hash.and_then(|hash| core.find_client(&hash)),
+                    core.get_discontinuity_count(),
+                )),
+            })?;
         connection.set_client(known_client);
         let token_hash = token_hash
             .ok_or_else(|| Problem::new(ErrorCode::Unauthenticated, UNKNOWN_SCHEME_DETAIL))?;
@@ -109,6 +115,7 @@ impl Caller {
             is_http2,
             token_hash,
             client,
+            discontinuity_count,
             identity: None,
             ticket,
         })
@@ -144,7 +151,15 @@ impl Caller {
 
     async fn submit_once(&self, request: AdminRequest) -> Result<AdminReply, Problem> {
         let (engine, identity) = (&self.api.engine, self.identity.clone());
-        engine.request_admin(self.connection.number, self.token_hash, request, identity).await
+        engine
+            .request_admin(
+                self.connection.number,
+                self.discontinuity_count,
+                self.token_hash,
+                request,
+                identity,
+            )
+            .await
     }
 
     /// Returns the token with the caller's `secret`, or else a new one for `purpose`.

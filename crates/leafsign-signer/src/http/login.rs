@@ -22,7 +22,7 @@ use super::extract::{AnonymousCaller, Caller, NoFields, Path, Query, append_tick
 use super::headers::find_bearer_token;
 use super::id_tokens::{UnverifiedToken, VerifiedToken, refuse_token};
 use super::problem::{ApiError, ApiResult};
-use crate::core::{Client, Core, create_unavailable_problem};
+use crate::core::{Client, create_unavailable_problem};
 
 /// The pool's cost of verifying an ID token: about 100 µs.
 const VERIFICATION_COST: usize = 5000;
@@ -54,14 +54,7 @@ async fn log_in(
     let token = caller.choose_token(secret.as_deref(), &("login", &team))?;
     // Strangers can get any number of ID tokens, so all checks of them count as one client.
     caller.token_hash = TokenHash::default();
-    let get_count = || caller.api.engine.read_core(Core::get_discontinuity_count);
-    let discontinuity_count = get_count();
-    let VerifiedToken { audiences, claims } =
-        verify_id_token(&caller, &id_token, discontinuity_count).await?;
-    // From the call's admission on, the core itself refuses it after a discontinuity.
-    if get_count() != discontinuity_count {
-        return Err(create_unavailable_problem("the issuer's keys may be outdated").into());
-    }
+    let VerifiedToken { audiences, claims } = verify_id_token(&caller, &id_token).await?;
     let login = Login { audiences, claims, team, token_hash: TokenHash::from_token(&token), role };
     // The ledger ignores the caller's token in a login, and its reply names the team. So a subject's
     // logins count toward their connection until one succeeds, and then toward its team.
@@ -133,16 +126,12 @@ async fn delete_login_rule(
 }
 
 /// A caller chooses the issuer's URL, so the ledger must know it before any request goes there.
-async fn verify_id_token(
-    caller: &Caller,
-    token: &UnverifiedToken,
-    discontinuity_count: u64,
-) -> ApiResult<VerifiedToken> {
-    if let Some(verified) = verify_with_cached_keys(caller, token, discontinuity_count).await? {
+async fn verify_id_token(caller: &Caller, token: &UnverifiedToken) -> ApiResult<VerifiedToken> {
+    if let Some(verified) = verify_with_cached_keys(caller, token).await? {
         return Ok(verified);
     }
     match caller.request_admin(AdminRequest::CheckIssuer { issuer: token.issuer.clone() }).await {
-        Ok(_) => caller.api.issuer_keys.refresh_keys(token, discontinuity_count).await?,
+        Ok(_) => caller.api.issuer_keys.refresh_keys(token, caller.discontinuity_count).await?,
         Err(ApiError(problem)) if problem.code == ErrorCode::Unauthenticated => {
             let issuer = &token.issuer;
             let cause = format!("has the issuer {issuer:?}, which no login rule names");
@@ -150,7 +139,7 @@ async fn verify_id_token(
         }
         Err(error) => return Err(error),
     }
-    let verified = verify_with_cached_keys(caller, token, discontinuity_count).await?;
+    let verified = verify_with_cached_keys(caller, token).await?;
     Ok(verified.ok_or_else(|| refuse_token("is not signed by a current key of its issuer"))?)
 }
 
@@ -158,10 +147,10 @@ async fn verify_id_token(
 async fn verify_with_cached_keys(
     caller: &Caller,
     token: &UnverifiedToken,
-    discontinuity_count: u64,
 ) -> ApiResult<Option<VerifiedToken>> {
     let (api, token, client) =
         (caller.api.clone(), token.clone(), Client::Token(caller.token_hash));
+    let discontinuity_count = caller.discontinuity_count;
     let verify_token = move || api.issuer_keys.verify_with_cached_keys(&token, discontinuity_count);
     Ok(caller.api.engine.pool.run_closure(client, VERIFICATION_COST, verify_token).await?)
 }

@@ -200,8 +200,13 @@ async fn look_up_teams(
     let valid = requests.filter(|(_, code)| *code != ErrorCode::Unauthenticated);
     let hashes = valid.filter_map(|(it, _)| it.token_hash).filter(|hash| !teams.contains_key(hash));
     let look_up_team = async |hash| {
-        let request =
-            engine.request_admin(LOOKUP_CONNECTION_NUMBER, hash, AdminRequest::GetOwnToken, None);
+        let request = engine.request_admin(
+            LOOKUP_CONNECTION_NUMBER,
+            0,
+            hash,
+            AdminRequest::GetOwnToken,
+            None,
+        );
         match tokio::time::timeout(INTERVAL, request).await {
             Ok(Ok(AdminReply::Token(token))) => Some((hash, token.team)),
             _ => None,

@@ -30,6 +30,8 @@ pub struct Harness {
     pub material: TreeMaterial,
     pub leaf_hashes: Vec<u8>,
     pub are_bindings_replayed: bool,
+    /// Whether the replicas have got a submission of the session.
+    pub is_session_requested: bool,
     /// What the replicas report.
     pub backlog_ms: u32,
     pub ledger_time_ms: Option<u64>,
@@ -52,6 +54,7 @@ pub struct ScriptedReplica {
     pub is_lagging: bool,
     pub round_trip: Duration,
     pub clock_lag_ms: u64,
+    pub clock_lead_ms: u64,
     pub is_session_open: bool,
 }
 
@@ -152,6 +155,7 @@ impl Harness {
                 is_lagging: false,
                 round_trip: Duration::from_millis(round_trip_ms),
                 clock_lag_ms: 0,
+                clock_lead_ms: 0,
                 is_session_open: true,
             }),
             mark: create_mark(1, 1),
@@ -160,6 +164,7 @@ impl Harness {
             material,
             leaf_hashes,
             are_bindings_replayed: false,
+            is_session_requested: false,
             backlog_ms: 0,
             ledger_time_ms: None,
             sent: Vec::new(),
@@ -189,7 +194,10 @@ impl Harness {
                     self.heartbeat_replies.push((due_at, slot, heartbeat.counter));
                     self.last_heartbeat = Some(heartbeat);
                 }
-                Action::Send { slot, message } => self.sent.push((slot, message)),
+                Action::Send { slot, message } => {
+                    self.is_session_requested |= matches!(message, SignerMessage::Submit { .. });
+                    self.sent.push((slot, message))
+                }
                 Action::Sign(job) => self.sign_jobs.push(job),
                 Action::Refuse { call_id, problem } => {
                     assert!(self.problems.insert(call_id.0, problem).is_none());
@@ -219,7 +227,7 @@ impl Harness {
                     readiness,
                     is_lagging: replica.is_lagging,
                     last_restore: None,
-                    is_session_open: replica.is_session_open,
+                    is_session_open: replica.is_session_open && self.is_session_requested,
                     new_jobs: std::mem::take(&mut self.new_jobs),
                     role: Default::default(),
                     backlog_ms: Appended(self.backlog_ms),
@@ -241,7 +249,8 @@ impl Harness {
     }
 
     pub fn deliver(&mut self, slot: Slot, message: ReplicaMessage) {
-        let wall_time_ms = self.time.wall_ms - self.replicas[slot.0 as usize].clock_lag_ms;
+        let replica = &self.replicas[slot.0 as usize];
+        let wall_time_ms = self.time.wall_ms + replica.clock_lead_ms - replica.clock_lag_ms;
         self.handle_input(Input::Frame { slot, frame: ReplicaFrame { wall_time_ms, message } });
     }
 

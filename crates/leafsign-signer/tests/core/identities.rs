@@ -204,8 +204,6 @@ fn signers_with_different_homes_send_a_long_key_build_to_one_replica() {
 fn call_without_an_identity_waits_for_the_ledgers_time() {
     let mut harness = Harness::create(10, None, 1000);
     harness.ledger_time_ms = Some(harness.time.wall_ms + 3_600_000);
-    // One replica has answered, which is no majority.
-    harness.advance_ms(10);
     submit_admin_call(
         &mut harness,
         AdminRequest::SetKeyFrozen { name: "key".into(), is_frozen: true },

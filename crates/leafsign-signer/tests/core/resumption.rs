@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::signer::SignerMessage;
-use leafsign_protocol::{ErrorCode, Slot, TokenHash};
+use leafsign_protocol::{ErrorCode, Refusal, Slot, TokenHash};
 use leafsign_signer::core::{CallId, Input};
 
 use crate::harness::*;
@@ -49,19 +49,29 @@ fn keeps_the_mark_of_a_request_when_all_links_have_reset() {
     // The leader defers that copy.
     harness.sent = sent;
     let batch = harness.take_batch();
-    harness.bind(&Batch { requests: Vec::new(), ..batch });
+    harness.refuse(&batch, &Refusal::TreeNotReady);
     assert_eq!(harness.problems[&5].code, ErrorCode::Unavailable);
     harness.request(1, 6..7);
     assert_eq!(take_sent_index(&mut harness, Slot(0)), 9);
 }
 
 #[test]
-fn refuses_a_change_without_a_start_time_that_precedes_its_first_link() {
-    let mut harness = Harness::create(10, None, 1000);
-    submit_unfreeze(&mut harness);
-    harness.advance_ms(90);
-    assert_eq!(harness.problems[&0].code, ErrorCode::Unavailable);
-    assert_eq!(harness.take_commands().len(), 1, "only the session is opened");
+fn keeps_the_calls_before_its_first_link_unless_another_process_may_have_run() {
+    let cases: [(fn(&mut Harness), _); 4] = [
+        (|_| {}, false),
+        (|harness| harness.is_session_requested = true, true),
+        (|harness| harness.time.monotonic += Duration::from_secs(1), true),
+        (|harness| harness.replicas.iter_mut().for_each(|it| it.clock_lead_ms = 1000), true),
+    ];
+    for (prepare, may_have_original) in cases {
+        let mut harness = Harness::create(10, None, 1000);
+        submit_unfreeze(&mut harness);
+        harness.request(1, 5..6);
+        prepare(&mut harness);
+        harness.advance_ms(200);
+        assert_eq!(harness.problems.contains_key(&0), may_have_original);
+        assert_eq!(harness.core.get_discontinuity_count() > 0, may_have_original);
+    }
 }
 
 #[test]

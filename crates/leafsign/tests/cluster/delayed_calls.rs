@@ -1,13 +1,14 @@
 //! Copies of answered changes that arrive after an upgrade, a failover, a step of the clocks or a
 //! restore (I11).
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::io::Write;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use leafsign_testkit::cluster::{ClusterBuilder, Node, get_previous_binary, wait_until};
 use reqwest::{Method, Version};
 use serde_json::Value;
 
-use crate::api_fixture::{Api, expect_json, expect_status};
+use crate::api_fixture::{Api, expect_json, expect_status, start_cluster};
 use crate::recovery_fixture::{format_generation_command, start_with_clock_offset};
 use crate::signer_instances::wait_for_version_5;
 use crate::signing_fixture::{Fixture, create_builder};
@@ -164,4 +165,26 @@ fn known_issue_change_with_the_caller_s_own_time_is_not_applied_again_after_a_re
     wait_until(restore, || fixture.is_successful(restore).then_some(()));
     cluster.wait_until_ready();
     assert_ne!(send_freeze(), 200, "known issue: the copy has frozen the key again");
+}
+
+/// A resumed memory snapshot looks the same, and its original may have answered the request.
+#[test]
+fn request_whose_body_ends_after_a_pause_of_its_signer_spends_no_leaf() {
+    let (cluster, api) = start_cluster("max_pause_ms = 1000");
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    let request = api.post("/v1/keys/k/sign").body(reqwest::blocking::Body::new(reader));
+    let response = std::thread::spawn(|| request.send().unwrap());
+    // Above every flow-control window, so the signer has read the request's head.
+    writer.write_all(&vec![0; 32 << 20]).unwrap();
+    let signer = cluster.get_signer(0);
+    signer.pause();
+    std::thread::sleep(Duration::from_millis(1200));
+    signer.resume();
+    wait_until("the signer has noticed its pause", || {
+        signer.read_log().contains("the clocks show a gap").then_some(())
+    });
+    cluster.wait_until_ready();
+    drop(writer);
+    assert_eq!(response.join().unwrap().status(), 503);
+    assert_eq!(api.get_spent("k"), 0);
 }

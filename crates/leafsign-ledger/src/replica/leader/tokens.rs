@@ -77,7 +77,9 @@ pub fn decide_admin_token_change(
             let owner = owner.as_deref().map(Person::from_name).transpose();
             owner.and_then(|owner| create(token_hash, role, expires_in_seconds, label, owner))
         }
-        AdminTokenChange::Revoke { id } => revoke_token(entry.get_state(), ADMIN_TEAM, &id),
+        AdminTokenChange::Revoke { id } => CredentialId::parse(&id)
+            .and_then(|it| check_not_rotated(entry.get_state(), ADMIN_TEAM_ID, it.0))
+            .and_then(|()| revoke_token(entry.get_state(), ADMIN_TEAM, &id)),
         AdminTokenChange::RevokeAll => unreachable!("`Revocations` decides this change"),
     };
     let result = event.map(|event| entry.decide_change(operation_id, None, event));
@@ -231,17 +233,7 @@ pub fn revoke_team_token(
     let (CredentialId(credential_id), team_id) =
         (CredentialId::parse(id)?, state.teams.find_team(team)?);
     let (tokens, now_ms) = (&state.tokens, state.get_expiry_time_ms());
-    if let Some(successor) = tokens.find_last_successor(credential_id)
-        && [ADMIN_TEAM_ID, successor.team_id].contains(&caller.team_id)
-    {
-        return Err(Refusal::InvalidRequest(format!(
-            "token {} is revoked, but its holder has rotated it. Unless that was its owner, run \
-             `leafsign token revoke {} {}`, and search the audit log for that ID too",
-            format_token_id(credential_id),
-            state.teams.get(successor.team_id).name,
-            format_token_id(successor.credential_id)
-        )));
-    }
+    check_not_rotated(state, caller.team_id, credential_id)?;
     let may_be_evicted = tokens.login_cache.may_lack_tokens(now_ms)
         && !tokens.is_id_taken(team_id, credential_id)
         && state.list_team_rules(team_id).any(|rule| rule.role.is_none());
@@ -266,6 +258,26 @@ pub fn revoke_team_token(
     };
     let event = AdminEvent::Control(ControlEvent::RevokeEvictedLogin { team_id, credential_id });
     Ok((event, format!("revoke token {id} of {team}, if that is an evicted login")))
+}
+
+/// Refuses the revocation of a token that has a valid successor, which a caller of `team_id` may see.
+fn check_not_rotated(
+    state: &LedgerState,
+    team_id: TeamId,
+    credential_id: u64,
+) -> Result<(), Refusal> {
+    if let Some(successor) = state.tokens.find_last_successor(credential_id)
+        && [ADMIN_TEAM_ID, successor.team_id].contains(&team_id)
+    {
+        return Err(Refusal::InvalidRequest(format!(
+            "token {} is revoked, but its holder has rotated it. Unless that was its owner, run \
+             `leafsign token revoke {} {}`, and search the audit log for that ID too",
+            format_token_id(credential_id),
+            state.teams.get(successor.team_id).name,
+            format_token_id(successor.credential_id)
+        )));
+    }
+    Ok(())
 }
 
 /// The last admin token can be revoked too, since the operator can issue another. A token that has

@@ -9,10 +9,10 @@ use leafsign_protocol::{ErrorCode, Mark, Refusal, Slot, TokenHash, is_mutant};
 
 use super::{InFlight, Payload, PendingRequest};
 use crate::core::evidence::MarkRaised;
-use crate::core::{Action, Binding, Call, Context, Core, Service, create_unavailable_problem};
-
-const PINNED_CAUSE: &str =
-    "this signer was paused or had lost its links, so the outcome is unknown";
+use crate::core::{
+    Action, Binding, Call, Context, Core, Service, create_discontinuity_problem,
+    create_unavailable_problem,
+};
 
 impl Core {
     pub(in crate::core) fn handle_applied(
@@ -101,26 +101,26 @@ impl Core {
         // Indexes do not correspond: the answered copy may include requests that were removed since.
         let mut unused_results = VecDeque::from_iter(results);
         for mut pending in requests {
+            // The leader may defer every copy with a pinned mark.
+            let is_stale = pending.find_pinned_mark(self.discontinuity_count).is_some()
+                && now >= pending.deadline;
             let request = &pending.request;
             let first_match = unused_results.iter().enumerate().find_map(|(index, result)| {
                 Some((index, Binding::from_result(request, result, mark_raised)?))
             });
             let Some((result_index, answer)) = first_match else {
                 pending.may_be_bound = true;
-                // The leader may defer every copy with that mark.
-                let is_pinned = pending.find_pinned_mark(self.discontinuity_count).is_some();
-                match is_pinned && now >= pending.deadline {
-                    true => {
-                        self.refuse(pending.call, create_unavailable_problem(PINNED_CAUSE), context)
-                    }
+                match is_stale {
+                    true => self.refuse(pending.call, create_discontinuity_problem(), context),
                     false => self.submissions.queue_request(pending),
                 }
                 continue;
             };
             unused_results.remove(result_index);
             // A signer that leaves service builds no tree, so it sends waiting callers elsewhere.
-            let must_hold =
-                self.service == Service::Serving && matches!(answer, Err(Refusal::TreeNotReady));
+            let must_hold = self.service == Service::Serving
+                && !is_stale
+                && matches!(answer, Err(Refusal::TreeNotReady));
             let is_ended_probe = !must_hold && self.submissions.held.end_probe(&pending);
             let ends_hold = is_ended_probe
                 || answer.as_ref().is_ok_and(|binding| !binding.get_leaf().is_replayed);
@@ -136,6 +136,9 @@ impl Core {
                     self.accept_binding(pending, binding, context);
                 }
                 Err(_) if must_hold => self.submissions.held.hold_request(pending),
+                Err(Refusal::TreeNotReady) if is_stale => {
+                    self.refuse(pending.call, create_discontinuity_problem(), context)
+                }
                 Err(refusal) => self.refuse_sign_request(&pending, &refusal, context),
             }
         }

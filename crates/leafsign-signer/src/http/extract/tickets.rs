@@ -42,7 +42,11 @@ impl Caller {
         requests: impl IntoIterator<Item = (SignRequest, Message)>,
     ) -> Vec<PendingSignature> {
         if self.ticket.is_none() {
-            return self.api.engine.request_signatures(self.connection.number, requests);
+            return self.api.engine.request_signatures(
+                self.connection.number,
+                self.discontinuity_count,
+                requests,
+            );
         }
         let requests = requests.into_iter().map(|(request, message)| (request, Arc::new(message)));
         let calls = requests.map(|(request, message)| (request, message, oneshot::channel()));
@@ -73,7 +77,11 @@ impl Caller {
             let requests = calls
                 .iter()
                 .map(|(request, message, _)| (request.clone(), Message::Shared(message.clone())));
-            let pending = self.api.engine.request_signatures(self.connection.number, requests);
+            let pending = self.api.engine.request_signatures(
+                self.connection.number,
+                self.discontinuity_count,
+                requests,
+            );
             for (call, pending) in std::mem::take(&mut calls).into_iter().zip(pending) {
                 match pending.await.expect("the core answers every call that is awaited") {
                     result if is_unauthenticated(&result) => calls.push(call),
@@ -99,7 +107,13 @@ impl Caller {
         let request = AdminRequest::ResumeLogin { ticket: ticket.unwrap_or_default() };
         self.api
             .engine
-            .request_admin(self.connection.number, self.token_hash, request, None)
+            .request_admin(
+                self.connection.number,
+                self.discontinuity_count,
+                self.token_hash,
+                request,
+                None,
+            )
             .await
             .map(drop)
     }

@@ -133,6 +133,9 @@ fn revocation_of_a_leaked_token_names_its_successor() {
     let id = leafsign_protocol::TokenHash::from_token(successor.trim()).to_token_id();
     let expected = format!("leafsign token revoke boot {id}");
     cluster.assert_failure(&format!("leafsign token revoke {leaked}"), 1, &expected);
+    let leaked_id = leafsign_protocol::TokenHash::from_token(leaked).to_token_id();
+    let command = format!("leafsign cluster admin-token revoke {leaked_id}");
+    cluster.assert_failure(&command, 1, &expected);
 }
 
 #[test]
