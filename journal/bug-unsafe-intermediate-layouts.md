@@ -28,12 +28,11 @@ The new command plans only safe steps, so it needs nothing from a leader of 0.5.
 
 **Wrong guesses.**
 
-- Counting a head in the logged store and in the destination is not enough. After three moves in a row, each of which replaces the one before, a head can still be in the first destination (`catches_a_step_that_ignores_a_replaced_move`). The leader therefore also counts the store that each replica has last reported.
+- Counting a head in the logged store and in the destination is not enough. After three moves in a row, each of which replaces the one before, a head can still be in the first destination (`catches_a_step_that_ignores_a_replaced_move`).
+  The first fix counted the store that each replica had last reported, but a replica can stop between its transfer and that report (`refuses_a_third_move_into_the_store_of_a_stopped_replica`). So a move now logs the destinations that it replaces.
 - Counting the destination of every unfinished move would refuse the way out of a destination that has failed. No head leaves before the records have moved, so it counts only from then on.
 
-**Cost.** Some changes are now refused, with a remedy: an exchange of two heads among three stores, and an exchange of a machine among two equal stores or regions. A shift of three heads takes three moves instead of one. Nothing changes on a request's path.
-
-**What remains.** A replica can stop between the transfer of its head and its next report. Once another move has replaced that one, nothing in the log names the head's store, so a third step does not count it (`known_issue_refuses_a_third_move_into_the_store_of_a_stopped_replica`). The fix is to keep the replaced destinations in the log.
+**Cost.** Some changes are now refused, with a remedy: an exchange of two heads among three stores, and an exchange of a machine among two equal stores or regions. Before cluster version 6, a move cannot be replaced once its heads may move. A shift of three heads takes three moves instead of one. Nothing changes on a request's path.
 
 **Tests.** The model `layout_changes` has a counterexample for each part of the rule. In the simulator, `catches_a_replacement_that_passes_through_a_majority_in_one_store` and `catches_a_shift_of_the_heads_in_one_move` fail without the rule, and `--plans` stops plans at random steps.
 On real processes: `keeps_two_replicas_if_one_stops_after_the_slots_are_numbered`, `shifts_the_heads_only_in_several_moves`, `leader_refuses_the_unsafe_plan_of_the_previous_release` and `takes_replicas_of_the_previous_release_through_safe_steps`.

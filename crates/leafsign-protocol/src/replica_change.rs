@@ -39,6 +39,8 @@ pub struct MoveStatus {
     pub head_urls: Vec<String>,
     /// False until the records have moved.
     pub may_transfer_heads: bool,
+    /// The slots whose heads the moves that it has replaced may have transferred, with their stores' IDs.
+    pub redirected_heads: Vec<(Slot, u64)>,
 }
 
 /// What one replica knows of the cluster's replicas.

@@ -1,10 +1,12 @@
 //! A cluster between two steps of a change. The leader and the planner share its checks.
 
+use std::collections::BTreeSet;
+
 use leafsign_protocol::operator::ReplicaStatus;
 use leafsign_protocol::{MAX_REPLICA_COUNT, Slot, SlotSet};
 
 use super::rule::{PlacedHead, PlacementRule, list_heads};
-use crate::reservations::{StoreLayout, compute_store_id, resolve_url};
+use crate::reservations::{StoreLayout, StorePlacement, compute_store_id, resolve_url};
 
 /// Why the leader refuses a step.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -44,6 +46,19 @@ impl LayoutState {
         Self { ready_slots: layout.get_slots(), layout, ..Self::default() }
     }
 
+    /// Returns the state of a cluster with `placement`, in which every replica is ready.
+    pub fn from_placement(placement: &StorePlacement) -> Self {
+        let mut state = Self::new(placement.layout.clone());
+        state.unlogged_heads.extend(placement.find_redirected_heads().into_iter().flatten());
+        if let Some(pending) = &placement.pending_move {
+            state.set_destination(
+                pending.destination.clone(),
+                placement.find_head_layout().is_some(),
+            );
+        }
+        state
+    }
+
     /// Returns the state that `leader` has applied. `statuses` are those of all replicas that answer.
     pub fn from_statuses<'a>(
         leader: &ReplicaStatus,
@@ -65,6 +80,7 @@ impl LayoutState {
                 .find(|it| !membership.voter_slots.contains(*it)),
             ..Self::new(layout)
         };
+        // A leader of release 0.5.0 does not report where its move takes the heads.
         if destination_urls.is_some() {
             state.unlogged_heads.extend(statuses.filter_map(|status| {
                 let head = status.head.0.as_ref().filter(|head| head.error.is_none())?;
@@ -74,6 +90,7 @@ impl LayoutState {
         if let Some(pending) = leader.pending_move.0.clone() {
             let record_urls = state.layout.record_urls.clone();
             let destination = StoreLayout { record_urls, head_urls: pending.head_urls };
+            state.unlogged_heads.extend(pending.redirected_heads);
             state.set_destination(destination, pending.may_transfer_heads);
         }
         state
@@ -94,6 +111,13 @@ impl LayoutState {
         let slots = self.get_slots();
         let unlogged = self.unlogged_heads.iter().filter(|(slot, _)| slots.contains(*slot));
         list_heads(&self.layout).chain(unlogged.copied()).collect()
+    }
+
+    /// Returns the possible heads that neither the layout nor `destination` has. A move there must keep
+    /// them in the log, since a replica can stop before it reports its transfer.
+    pub fn list_redirected_heads(&self, destination: &StoreLayout) -> BTreeSet<(Slot, u64)> {
+        let named_heads = list_heads(&self.layout).chain(list_heads(destination)).collect();
+        &BTreeSet::from_iter(self.list_possible_heads()) - &named_heads
     }
 
     /// Returns the state once `slot` has been added, with its head in `head_url`, and votes.

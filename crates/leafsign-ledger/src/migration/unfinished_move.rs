@@ -7,7 +7,10 @@ use crate::reservations::{MoveStep, StoreMove, StorePlacement};
 
 /// Returns whether the records of `placement` are being retired or filled.
 pub fn is_between_sets(placement: &StorePlacement) -> bool {
-    placement.pending_move.as_ref().is_some_and(|it| it.step != MoveStep::MovingHeads)
+    placement
+        .pending_move
+        .as_ref()
+        .is_some_and(|it| matches!(it.step, MoveStep::Retiring | MoveStep::Filling))
 }
 
 /// Returns what the old records must name as their successor.

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use leafsign_protocol::{MembershipStatus, MoveStatus, ReplicaSet, Slot, SlotSet};
 
-use super::leader::ReplicaView;
 use super::messages::StatusReport;
 use super::{Phase, Replica};
 use crate::ReplicaConfig;
@@ -98,22 +97,17 @@ impl Replica {
         self.summary.replica_changes.leaving_slot == Some(self.config.slot)
     }
 
-    /// A silent peer's head is where its last report has it.
-    pub(super) fn create_replica_view(&self) -> ReplicaView {
-        let own = self.get_peer_status();
-        let statuses = self.peers.list_known().map(|peer| peer.get_status()).chain([&own]);
-        let heads = statuses.filter_map(|status| status.find_owned_head());
-        ReplicaView {
-            ready_slots: self.list_ready_full_copies(),
-            head_store_ids: heads.map(|head| (head.id.slot, head.store_id)).collect(),
-        }
-    }
-
     pub(super) fn describe_pending_move(&self) -> Option<MoveStatus> {
         let placement = self.summary.placement.as_ref()?;
         Some(MoveStatus {
             head_urls: placement.pending_move.as_ref()?.destination.head_urls.clone(),
             may_transfer_heads: placement.find_head_layout().is_some(),
+            redirected_heads: placement
+                .find_redirected_heads()
+                .into_iter()
+                .flatten()
+                .copied()
+                .collect(),
         })
     }
 

@@ -130,7 +130,7 @@ impl Replica {
             last_refused_index: refusals.fold(self.summary.header.last_refused_index, Option::max),
             common_version: self.find_common_version(),
             settled_slots: self.list_voters_with_placed_head(),
-            replicas: self.create_replica_view(),
+            ready_slots: self.list_ready_full_copies(),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Which stores hold a ledger's record and heads. The log says so; a configuration file only tells
 //! an empty replica and a cold start.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use leafsign_protocol::{Epoch, Slot, SlotSet};
 use leafsign_store::ObjectName;
@@ -61,12 +61,15 @@ pub struct StoreMove {
 }
 
 /// Only releases up to 0.4.0 start a move with the first two; see `migration/unfinished_move.rs`.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
 pub enum MoveStep {
     Retiring,
     Filling,
     /// One replica after another transfers its head once no [`StoreChange`] is left, and the layout follows.
     MovingHeads,
+    /// Like `MovingHeads`, in place of moves that may have taken these slots' heads to these stores. From
+    /// cluster version 6 on.
+    RedirectingHeads(BTreeSet<(Slot, u64)>),
 }
 
 /// What the operator's refills and moves have left in the log.
@@ -119,14 +122,21 @@ impl StorePlacement {
     /// Returns the layout in which the heads belong, or `None` while its records are not in use yet.
     pub fn find_head_layout(&self) -> Option<&StoreLayout> {
         match &self.pending_move {
-            Some(StoreMove { destination, step: MoveStep::MovingHeads })
-                if self.change.is_none() =>
-            {
-                Some(destination)
-            }
+            Some(StoreMove {
+                destination,
+                step: MoveStep::MovingHeads | MoveStep::RedirectingHeads(_),
+            }) if self.change.is_none() => Some(destination),
             Some(_) => None,
             None => Some(&self.layout),
         }
+    }
+
+    /// Returns the heads of [`MoveStep::RedirectingHeads`].
+    pub fn find_redirected_heads(&self) -> Option<&BTreeSet<(Slot, u64)>> {
+        let MoveStep::RedirectingHeads(heads) = &self.pending_move.as_ref()?.step else {
+            return None;
+        };
+        Some(heads)
     }
 
     /// Returns the destination of the pending move, or else the layout.
@@ -136,8 +146,10 @@ impl StorePlacement {
 
     /// Returns this placement with `edit` applied to the layout, and to the destination of the move.
     pub fn edit_layouts(&self, edit: impl Fn(&StoreLayout) -> StoreLayout) -> Self {
-        let edit_move =
-            |it: &StoreMove| StoreMove { destination: edit(&it.destination), step: it.step };
+        let edit_move = |it: &StoreMove| StoreMove {
+            destination: edit(&it.destination),
+            step: it.step.clone(),
+        };
         Self {
             layout: edit(&self.layout),
             pending_move: self.pending_move.as_ref().map(edit_move),

@@ -570,6 +570,7 @@ impl Decision {
             | Self::Checkpoint
             | Self::CheckDigest(_)
             | Self::CheckCounters(_) => 0,
+            Self::PlaceStores(placement) if placement.find_redirected_heads().is_some() => 6,
             Self::SetLedgerFull(_) | Self::PlaceStores(_) => 5,
             Self::AnchorPrefix(_) | Self::RewrapSeeds(_) => 5,
             Self::PlaceVersion4Stores(_)

@@ -11,7 +11,7 @@ use leafsign_ledger::reservations::{StoreLayout, compute_store_id};
 use leafsign_protocol::{Slot, SlotSet};
 use stateright::Property;
 
-use super::{Model, Protocol, is_majority};
+use super::{Model, Protocol, is_majority, list_bits};
 
 pub const NO_MAJORITY: &str = "C4: no replica, store or region holds most heads";
 
@@ -37,8 +37,8 @@ pub enum Mutant {
     IgnoresRegions,
     /// A step counts each head only in its logged store, and not in the destination of an unfinished move.
     IgnoresPendingMove,
-    /// A step ignores the stores that the replicas report, and so the move that the unfinished one has replaced.
-    IgnoresReportedStores,
+    /// The log does not keep the destination of a move that another one replaces.
+    ForgetsReplacedMove,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -67,6 +67,8 @@ struct Head {
     logged_store: u8,
     actual_store: u8,
     destination_store: u8,
+    /// One bit for each store in which a replaced move had it, until the last move ends.
+    redirected_stores: u8,
 }
 
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
@@ -136,7 +138,10 @@ impl Protocol for State {
             Action::Move { mut code } => {
                 let base = u32::from(model.config.store_count);
                 for head in self.heads.iter_mut().flatten() {
+                    let stores = head.redirected_stores | 1 << head.destination_store;
                     (head.destination_store, code) = ((code % base) as u8, code / base);
+                    head.redirected_stores =
+                        stores & !(1 << head.logged_store | 1 << head.destination_store);
                 }
                 self.move_count += 1;
             }
@@ -146,6 +151,9 @@ impl Protocol for State {
             Action::LogTransfer { slot } => {
                 self.heads[slot].iter_mut().for_each(|it| it.logged_store = it.destination_store)
             }
+        }
+        if !self.is_moving() || model.has_mutant(Mutant::ForgetsReplacedMove) {
+            self.heads.iter_mut().flatten().for_each(|head| head.redirected_stores = 0);
         }
     }
 
@@ -179,7 +187,12 @@ impl Config {
 
 impl Head {
     fn new(store: u8) -> Self {
-        Self { logged_store: store, actual_store: store, destination_store: store }
+        Self {
+            logged_store: store,
+            actual_store: store,
+            destination_store: store,
+            redirected_stores: 0,
+        }
     }
 }
 
@@ -189,7 +202,8 @@ impl State {
     }
 
     fn is_moving(&self) -> bool {
-        self.list_heads().any(|(_, head)| head != Head::new(head.destination_store))
+        self.list_heads()
+            .any(|(_, it)| [it.logged_store, it.actual_store] != [it.destination_store; 2])
     }
 
     /// Counts the voters' heads where they really are, without the product's rule.
@@ -221,10 +235,9 @@ impl State {
     fn create_layout_state(&self, model: &LayoutChangeModel) -> LayoutState {
         let mut state = LayoutState::new(self.create_layout(&model.config, |it| it.logged_store));
         state.joining_slot = self.joining_slot.map(|slot| Slot(slot as u8));
-        if !model.has_mutant(Mutant::IgnoresReportedStores) {
-            state.unlogged_heads.extend(self.list_heads().map(|(slot, head)| {
-                (Slot(slot as u8), compute_store_id(&format_url(head.actual_store)))
-            }));
+        for (slot, head) in self.list_heads() {
+            let urls = list_bits(head.redirected_stores).map(|store| format_url(store as u8));
+            state.unlogged_heads.extend(urls.map(|url| (Slot(slot as u8), compute_store_id(&url))));
         }
         if self.is_moving() && !model.has_mutant(Mutant::IgnoresPendingMove) {
             state.set_destination(

@@ -21,6 +21,6 @@ define_model_tests! {
         catches_a_move_that_checks_only_its_destination: (ONE_MOVE, ChecksOnlyDestination) => NO_MAJORITY,
         catches_most_replicas_in_one_region: (REPLACEMENTS, IgnoresRegions) => NO_MAJORITY,
         catches_a_step_that_ignores_an_unfinished_move: (ONE_MOVE, IgnoresPendingMove) => NO_MAJORITY,
-        catches_a_step_that_ignores_a_replaced_move: (THREE_MOVES, IgnoresReportedStores) => NO_MAJORITY,
+        catches_a_step_that_ignores_a_replaced_move: (THREE_MOVES, ForgetsReplacedMove) => NO_MAJORITY,
     ]
 }

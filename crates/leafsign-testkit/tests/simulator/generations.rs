@@ -414,10 +414,10 @@ fn refuses_a_refill_right_after_the_loss_of_most_records() {
         // The request arrives before the leader reads this record again.
         world.delete_object(NodeId::Store(1), ObjectName::Record);
         let first_reply = world.call_coordinator(create_refill_request(false))?.1;
-        let shows_empty_store = (world.list_statuses().flat_map(|status| &status.stores))
-            .any(|store| store.state == StoreState::Empty);
         // Every replica must have applied the refusal before the next command.
         world.run_for(100)?;
+        let shows_empty_store = (world.list_statuses().flat_map(|status| &status.stores))
+            .any(|store| store.state == StoreState::Empty);
         assert_refused(world.call_coordinator(create_refill_request(false))?.1, "--generation");
         world.inject_fault(Fault::EraseDisks(world.list_stores()));
         kill(world, world.list_nodes(), 100);

@@ -218,8 +218,7 @@ fn cancellation_ends_a_change_that_waits_for_the_records() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a third move misses the head of a stopped replica")]
-fn known_issue_refuses_a_third_move_into_the_store_of_a_stopped_replica() {
+fn refuses_a_third_move_into_the_store_of_a_stopped_replica() {
     assert_passes(&create_settings(), |world| {
         world.call_coordinator(create_move([3, 1, 2]))?.1.expect("the move starts");
         let has_moved =
@@ -230,7 +229,16 @@ fn known_issue_refuses_a_third_move_into_the_store_of_a_stopped_replica() {
         world.run_for(2000)?;
         assert!(has_moved(world), "the head of ledger-0 has left store 3");
         let reply = world.call_coordinator(create_move([0, 3, 2]))?.1;
-        assert!(reply.is_err(), "known issue: a third move misses the head of a stopped replica");
+        assert_refused(reply, "s3://store-3 holds most heads");
+        Ok(())
+    });
+}
+
+#[test]
+fn redirects_moving_heads_only_from_cluster_version_6_on() {
+    assert_passes(&Settings { first_version: 5, ..create_settings() }, |world| {
+        crate::moves::start_unfinished_move(world)?;
+        assert_refused(world.call_coordinator(create_move([0, 1, 2]))?.1, "cluster version 6");
         Ok(())
     });
 }

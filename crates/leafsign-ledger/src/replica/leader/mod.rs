@@ -69,7 +69,6 @@ use self::lost_trees::LostTrees;
 use self::maintenance::KeySweep;
 use self::refusals::RecentRefusals;
 use self::repeated_seeds::KeyIdentifiers;
-pub use self::replica_commands::ReplicaView;
 pub use self::revocations::REVOKED_CERTIFICATE;
 use self::revocations::Revocations;
 pub use self::routing::ClusterView;
@@ -145,7 +144,6 @@ pub struct Leader {
     ceilings: CeilingManager,
     store_commands: StoreCommands,
     replica_commands: replica_commands::ReplicaCommands,
-    replica_view: ReplicaView,
     sessions: SessionMonitor,
     key_sweep: KeySweep,
     key_identifiers: KeyIdentifiers,
@@ -215,7 +213,6 @@ impl Leader {
             ceilings: CeilingManager::new(&state, context.config.policy.reserved_seconds),
             store_commands: StoreCommands::default(),
             replica_commands: Default::default(),
-            replica_view: Default::default(),
             sessions: SessionMonitor::default(),
             key_sweep: KeySweep::default(),
             key_identifiers: KeyIdentifiers::default(),

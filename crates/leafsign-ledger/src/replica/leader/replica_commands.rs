@@ -13,7 +13,7 @@ use super::command_state::answer_command;
 use super::entry::EntryBuilder;
 use crate::consensus::Regions;
 use crate::layout_change::{LayoutState, PlacementRule};
-use crate::reservations::{StoreLayout, StoreMove, StorePlacement, resolve_url};
+use crate::reservations::{StoreLayout, StorePlacement, resolve_url};
 use crate::state::{Answer, Decision, LedgerState, Origin, ReplicaChangeState};
 
 /// A command that cannot start within this time is refused. It covers a write of the records, and
@@ -26,19 +26,12 @@ const ORDER_REMEDY: &str =
 const MISSING_TARGET_REMEDY: &str = "Finish the upgrade, and run `leafsign cluster apply` of the replicas' \
     release; it chooses another order of the steps";
 
-/// What the leader hears from the replicas.
-#[derive(Clone, Debug, Default)]
-pub struct ReplicaView {
-    pub ready_slots: SlotSet,
-    /// The store of each head with which a replica votes.
-    pub head_store_ids: Vec<(Slot, u64)>,
-}
-
 #[derive(Clone, Debug, Default)]
 pub(super) struct ReplicaCommands {
     /// A new command replaces it.
     waiting: Option<WaitingCommand>,
     leaving_since: Option<Duration>,
+    ready_slots: SlotSet,
 }
 
 #[derive(Clone, Debug)]
@@ -58,7 +51,7 @@ struct ChangeView<'a> {
     voter_slots: SlotSet,
     /// Whether that membership is applied, and is not joint.
     are_voters_stable: bool,
-    replicas: &'a ReplicaView,
+    ready_slots: SlotSet,
     regions: &'a Regions,
     has_version_6: bool,
 }
@@ -69,22 +62,6 @@ enum LoggedChange {
     Addition { slot: Slot, head_url: String },
     Removal(Slot),
     CancelledRemoval(Slot),
-}
-
-impl ReplicaView {
-    /// Returns the state of a cluster with `placement`, in which no replica is being added.
-    pub(super) fn create_layout_state(&self, placement: &StorePlacement) -> LayoutState {
-        let mut state = LayoutState {
-            ready_slots: self.ready_slots,
-            ..LayoutState::new(placement.layout.clone())
-        };
-        if let Some(StoreMove { destination, .. }) = &placement.pending_move {
-            // A move that this one has replaced may have transferred a head too.
-            state.unlogged_heads.clone_from(&self.head_store_ids);
-            state.set_destination(destination.clone(), placement.find_head_layout().is_some());
-        }
-        state
-    }
 }
 
 impl ReplicaCommands {
@@ -99,13 +76,16 @@ impl ReplicaCommands {
         self.waiting = Some(WaitingCommand { origin, change, target, deadline });
     }
 
+    pub fn set_ready_slots(&mut self, slots: SlotSet) {
+        self.ready_slots = slots;
+    }
+
     /// Call it while the placement is applied, and an entry of this term is committed. `recorded_slots` are
     /// those of this leader's latest write that a majority of the records holds.
     pub fn advance_change(
         &mut self,
         entry: &mut EntryBuilder,
         context: &mut Context<'_>,
-        replicas: &ReplicaView,
         recorded_slots: Option<SlotSet>,
     ) {
         let (now, summary) = (entry.get_now().monotonic, context.summary);
@@ -119,7 +99,7 @@ impl ReplicaCommands {
             leaving_slot: summary.replica_changes.leaving_slot,
             voter_slots: members.get_slots(),
             are_voters_stable: *members == summary.members && !members.is_joint(),
-            replicas,
+            ready_slots: self.ready_slots,
             regions: context.raft.get_regions(),
             has_version_6: summary.header.has_version_6(),
         };
@@ -186,7 +166,8 @@ impl ChangeView<'_> {
         let is_removed = |slot| slots.is_removed(slot) || self.leaving_slot == Some(slot);
         let state = LayoutState {
             joining_slot: slots.iter().find(|slot| !self.voter_slots.contains(*slot)),
-            ..self.replicas.create_layout_state(self.placement)
+            ready_slots: self.ready_slots,
+            ..LayoutState::from_placement(self.placement)
         };
         let (logged, result) = match change.clone() {
             // An earlier leader's joint entry is in this log, or can no longer commit.
@@ -315,7 +296,7 @@ mod tests {
             leaving_slot: None,
             voter_slots: slots,
             are_voters_stable: true,
-            replicas: &ReplicaView { ready_slots, ..ReplicaView::default() },
+            ready_slots,
             regions: &Regions::default(),
             has_version_6: true,
         };

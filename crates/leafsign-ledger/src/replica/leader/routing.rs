@@ -7,13 +7,12 @@ use bytes::Bytes;
 use leafsign_flow::StageMetrics;
 use leafsign_protocol::operator::AdminTokenChange;
 use leafsign_protocol::signer::{SignerCommand, TreeJob, TreeJobId};
-use leafsign_protocol::{ReplicaChange, SessionId, Slot, TreeId};
+use leafsign_protocol::{ReplicaChange, SessionId, Slot, SlotSet, TreeId};
 
 use super::store_commands::REMOVED_STORES_LOST;
 use super::uploads::Subject;
 use super::{
-    Context, Leader, MAX_UNAPPLIED_BYTES, ReplicaView, admin, maintenance, store_commands, tokens,
-    trees,
+    Context, Leader, MAX_UNAPPLIED_BYTES, admin, maintenance, store_commands, tokens, trees,
 };
 use crate::replica::messages::Request;
 use crate::state::{
@@ -34,14 +33,14 @@ pub struct ClusterView {
     pub common_version: Option<u32>,
     /// The slots that vote with a head in the store where it belongs.
     pub settled_slots: Vec<Slot>,
-    pub replicas: ReplicaView,
+    pub ready_slots: SlotSet,
 }
 
 impl Leader {
     pub fn run_maintenance(&mut self, context: &Context<'_>, cluster: &ClusterView) {
         let Context { config, summary, .. } = context;
         self.set_ledger_full(cluster.is_ledger_full);
-        self.replica_view.clone_from(&cluster.replicas);
+        self.replica_commands.set_ready_slots(cluster.ready_slots);
         if self.is_sealing() {
             return;
         }
@@ -80,13 +79,11 @@ impl Leader {
         }
         let (entry, commands) = (&mut self.entry, &mut self.store_commands);
         commands.fence_former_stores(entry, context);
-        let (ceilings, replicas) = (&mut self.ceilings, &self.replica_view);
-        commands.advance_records(entry, ceilings, &mut self.certification, context, replicas);
+        commands.advance_records(entry, &mut self.ceilings, &mut self.certification, context);
         if summary.placement == entry.get_state().stores.placement {
             self.replica_commands.advance_change(
                 entry,
                 context,
-                replicas,
                 self.ceilings.get_recorded_slots(),
             );
         }

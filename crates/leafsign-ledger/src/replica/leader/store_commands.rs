@@ -10,8 +10,8 @@ use super::ceiling_manager::CeilingManager;
 use super::certification::Certification;
 use super::command_state::{answer_command, update_state};
 use super::entry::EntryBuilder;
-use super::replica_commands::{ReplicaView, find_move_conflict};
-use crate::layout_change::OUTDATED_COMMAND;
+use super::replica_commands::find_move_conflict;
+use crate::layout_change::{LayoutState, OUTDATED_COMMAND};
 use crate::migration::former_stores::{FenceContext, FormerStores};
 use crate::migration::unfinished_move;
 use crate::reservations::{
@@ -31,6 +31,9 @@ const NO_RECORD_MAJORITY: &str = "a majority of the current stores must answer w
     and run `leafsign recover --restored --stores-lost --generation N`";
 const MOVE_REMEDY: &str = "Keep the other heads in their stores: list a new store in the position of the one that it \
     replaces, or set `head_stores`. To move them in several steps, run `leafsign cluster apply`";
+
+const UNFINISHED_MOVE: &str = "the heads of an earlier move are changing their stores, and another move can replace \
+    that one only from cluster version 6 on. Let it finish, or finish the upgrade";
 
 /// The command that waits for the stores. A new one replaces it.
 #[derive(Clone, Debug, Default)]
@@ -108,12 +111,11 @@ impl StoreCommands {
         ceilings: &mut CeilingManager,
         certification: &mut Certification,
         context: &mut Context<'_>,
-        replicas: &ReplicaView,
     ) {
         if ceilings.advance_write(entry, certification, context) {
             finish_record_step(entry, context.summary);
         }
-        self.advance_command(entry, ceilings, context, replicas);
+        self.advance_command(entry, ceilings, context);
         record_changed_urls(entry, context);
     }
 
@@ -124,7 +126,6 @@ impl StoreCommands {
         entry: &mut EntryBuilder,
         ceilings: &CeilingManager,
         context: &mut Context<'_>,
-        replicas: &ReplicaView,
     ) {
         self.running.take_if(|command| entry.get_now().monotonic > command.deadline);
         let Some(command) = &mut self.running else { return };
@@ -141,7 +142,7 @@ impl StoreCommands {
                 .is_quorum_lost(&source, command.read_sequence)
                 .then(|| Err(NO_RECORD_MAJORITY.into()))
         } else if placement.can_start_change(ceilings.is_membership_accepted(placement)) {
-            command.start_change(entry, context, placement, replicas).transpose()
+            command.start_change(entry, context, placement).transpose()
         } else {
             None
         };
@@ -182,15 +183,12 @@ impl StoreCommand {
         entry: &mut EntryBuilder,
         context: &mut Context<'_>,
         placement: &StorePlacement,
-        replicas: &ReplicaView,
     ) -> Result<Option<()>, String> {
-        if let Some(destination) = &self.destination {
+        let check_move = |destination| {
             find_move_conflict(entry.get_state(), context, destination).map_or(Ok(()), Err)?;
-            if let Err(refusal) = replicas.create_layout_state(placement).move_stores(destination) {
-                destination.check_head_placement()?;
-                return Err(refusal.describe(MOVE_REMEDY));
-            }
-        }
+            plan_move(entry.get_state(), placement, destination)
+        };
+        let step = self.destination.as_ref().map(check_move).transpose()?;
         let (now, header) = (entry.get_now(), entry.get_state().header);
         let membership = placement.get_membership(header.epoch);
         let enrolment = Enrolment {
@@ -222,15 +220,33 @@ impl StoreCommand {
         )?;
         let Some(stores) = stores else { return Ok(None) };
         self.is_enrolled = true;
-        let Some(destination) = self.destination.clone() else {
+        let Some((destination, step)) = self.destination.clone().zip(step) else {
             if stores != membership.stores {
                 entry.place_stores(placement.start_change(&stores));
             }
             return Ok(None);
         };
-        let pending_move = Some(StoreMove { destination, step: MoveStep::MovingHeads });
+        let pending_move = Some(StoreMove { destination, step });
         entry.place_stores(StorePlacement { pending_move, ..placement.start_change(&stores) });
         Ok(Some(()))
+    }
+}
+
+/// Returns the step in which a move to `destination` starts, or why it is refused (C4).
+fn plan_move(
+    state: &LedgerState,
+    placement: &StorePlacement,
+    destination: &StoreLayout,
+) -> Result<MoveStep, String> {
+    let present = LayoutState::from_placement(placement);
+    if let Err(refusal) = present.move_stores(destination) {
+        destination.check_head_placement()?;
+        return Err(refusal.describe(MOVE_REMEDY));
+    }
+    match present.list_redirected_heads(destination) {
+        heads if heads.is_empty() => Ok(MoveStep::MovingHeads),
+        heads if state.header.has_version_6() => Ok(MoveStep::RedirectingHeads(heads)),
+        _ => Err(UNFINISHED_MOVE.into()),
     }
 }
 
