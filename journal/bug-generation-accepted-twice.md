@@ -33,3 +33,11 @@ Cluster version 6 gets one decision and one byte of state. A store record gets o
 
 `refuses_the_number_that_only_the_seal_shows` fails with the mutant `IgnoresGenerationOfSeal`. The other tests of `unfinished_generations.rs` cover the way out, and `ledger_abandons_the_generation_that_sealed_it_and_keeps_its_number` runs it on real processes.
 The abandonment has no model of its own. It is a restore on the old stores beside a later generation, which `model/generations/sectors.rs` has for a ledger that knows nothing of that generation.
+
+## The first version of the fix hid rollbacks
+
+A model-made review found this before the release. A replica keeps one mark for all its signers, the highest. A mark of the abandoned generation replaced another signer's proof that the stores were rolled back, unless the replica's own data had the abandonment. `recover --restored` was then accepted, and 100 of 100 leaves were reused.
+
+A restore is now refused while any replica reports a mark of a later generation, as in release 0.5.0. Keeping one mark for each generation would need no step of the operator, but would change the peers' status message.
+
+Tests: `mark_of_an_abandoned_generation_hides_no_rollback_from_a_restore_of_older_data`, `mark_of_an_abandoned_generation_hides_no_rollback_that_only_the_peers_have_seen`

@@ -123,6 +123,8 @@ pub enum Mutant {
     RepeatsGeneration,
     /// G2: the generation that has sealed the ledger does not count as used.
     IgnoresGenerationOfSeal,
+    /// G5: a restore goes on although a mark of a later generation may hide a lost one.
+    IgnoresHiddenMarks,
     /// The sectors of an existing key count as accepted before the records hold them.
     AcceptsSectorsBeforeWrite,
     /// A restore ignores the sectors that the records hold.

@@ -117,6 +117,7 @@ pub fn create_node_report(wall_time_ms: u64) -> NodeReport {
         loss: None,
         commit_count: 0,
         highest_commit: None,
+        highest_mark_epoch: None,
         voters: None,
         lost_marks: Vec::new(),
         common_version: CLUSTER_VERSION,

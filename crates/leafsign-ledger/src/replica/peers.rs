@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use leafsign_protocol::operator::Role;
 use leafsign_protocol::signer::CONGESTION_DELAY;
-use leafsign_protocol::{Appended, LogPosition, Mark, ReplicaId, Slot};
+use leafsign_protocol::{Appended, Epoch, LogPosition, Mark, ReplicaId, Slot};
 
 use super::io::Now;
 use super::jitter::JitterMeter;
@@ -46,6 +46,8 @@ pub struct Peers {
 #[derive(Clone, Debug)]
 pub struct Peer {
     report: StatusReport,
+    /// The epoch of the mark that `report` had before [`Peers::remove_abandoned_histories`].
+    pub highest_mark_epoch: Option<Epoch>,
     /// How far its clock is ahead of this replica's, if that exceeds the tolerance.
     pub clock_offset_ms: Option<i64>,
     /// Whether the report may be old, or its time in transit can explain `clock_offset_ms`.
@@ -91,6 +93,8 @@ impl Peers {
     pub fn remove_abandoned_histories(&mut self, header: &Header) {
         self.peers.retain(|_, peer| {
             let disk = &mut peer.report.status.disk;
+            let mark_epoch = disk.observed.answered.map(|answered| answered.mark.epoch());
+            peer.highest_mark_epoch = peer.highest_mark_epoch.max(mark_epoch);
             disk.observed.remove_abandoned(header);
             disk.last.is_none_or(|last| !header.has_abandoned(last.term.epoch))
         });
@@ -343,6 +347,7 @@ impl Peers {
             id.slot,
             Peer {
                 report,
+                highest_mark_epoch: None,
                 clock_offset_ms,
                 is_delayed,
                 heard_at: now,

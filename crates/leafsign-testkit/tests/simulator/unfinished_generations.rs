@@ -6,7 +6,7 @@ use leafsign_protocol::operator::{
 };
 use leafsign_protocol::{Appended, Slot};
 use leafsign_testkit::simulator::{
-    Fault, MAIN_KEY, NodeId, Property, SecondCluster, Settings, World, run_scenario,
+    Cut, Fault, MAIN_KEY, NodeId, Property, SecondCluster, Settings, World, run_scenario,
 };
 
 use crate::generations::{SECTOR_STARTS, get_first_unused_leaf, lose_everything};
@@ -148,7 +148,7 @@ fn disk_and_mark_of_an_abandoned_generation_stop_only_their_nodes() {
 }
 
 #[test]
-fn abandons_a_generation_that_a_connected_signer_still_shows() {
+fn abandons_a_generation_once_no_signer_shows_its_mark() {
     assert_passes(&create_settings(), |world| {
         let cluster = SecondCluster {
             backup: 0,
@@ -164,8 +164,81 @@ fn abandons_a_generation_that_a_connected_signer_still_shows() {
         assert!(try_sign(world, 1, MAIN_KEY, 3000)?, "the second cluster does not sign");
         world.run_for(end_ms + 5000 - world.now_ms)?;
         wait_for_seal(world)?;
+        assert_refused(world.recover_restored(create_take_over_request())?, "`signer.state`");
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Signer(0), NodeId::Signer(1)]));
+        world.run_for(1000)?;
+        kill(world, list_replicas(world), 100);
+        world.run_for(6000)?;
         abandon_generation_1(world)?;
         keep_signing(world, 5000)
+    });
+}
+
+/// Signer 0 has a mark of generation 0 that the stores have lost. Signer 1 has one of generation 1.
+/// `backup` is from before the abandonment if 0, and from after it if 1.
+fn assert_lost_mark_is_not_hidden(world: &mut World, backup: usize) -> Outcome {
+    const ABANDONED_SNAPSHOT: usize = 3;
+    let (witness, later_signer) = (NodeId::Signer(0), NodeId::Signer(1));
+    seal_by_later_disk(world)?;
+    abandon_generation_1(world)?;
+    take_backup(world)?;
+    world.inject_fault(Fault::TakeSnapshot);
+    keep_signing(world, 3000)?;
+    kill(world, vec![witness], 300);
+    drop_frames_in_flight(world)?;
+    let nodes = world.list_stores();
+    world.inject_fault(Fault::RestoreDisks { nodes, snapshot: ABANDONED_SNAPSHOT });
+    world.inject_fault(Fault::EraseDisks(list_replicas(world)));
+    world.inject_fault(Fault::RestoreBackup { slots: vec![Slot(0)], backup });
+    restore_disk(world, later_signer, LATER_SNAPSHOT);
+    // With the later backup, the coordinator ignores the mark of generation 1, and only its peers keep it.
+    if backup == 1 {
+        let coordinator = vec![NodeId::Replica(Slot(0))];
+        cut_links(world, vec![witness], coordinator, Cut::Drop, 30_000);
+    }
+    world.run_for(7000)?;
+    kill(world, vec![witness], 6000);
+    world.run_for(5000)?;
+    let request = OperatorRequest::PlanRestore(RestoreRequest {
+        stores: StoresAssertion::Intact,
+        ..RestoreRequest::default()
+    });
+    assert_refused(world.call_coordinator(request.clone())?.1, "has seen a mark of generation 1");
+
+    world.inject_fault(Fault::EraseDisks(vec![later_signer]));
+    kill(world, list_replicas(world), 100);
+    world.run_for(8000)?;
+    assert_refused(world.call_coordinator(request)?.1, "stores were rolled back");
+    start_generation(world).map(drop)
+}
+
+#[test]
+fn mark_of_an_abandoned_generation_hides_no_rollback_from_a_restore_of_older_data() {
+    let settings = Settings { signer_count: 2, ..create_settings() };
+    assert_caught(Mutant::IgnoresHiddenMarks, Property::Stability, settings, |world| {
+        assert_lost_mark_is_not_hidden(world, 0)
+    });
+}
+
+#[test]
+fn mark_of_an_abandoned_generation_hides_no_rollback_that_only_the_peers_have_seen() {
+    let settings = Settings { signer_count: 2, ..create_settings() };
+    assert_caught(Mutant::IgnoresHiddenMarks, Property::Stability, settings, |world| {
+        assert_lost_mark_is_not_hidden(world, 1)
+    });
+}
+
+/// Such data ignores the marks of generation 1, so it could not detect a rollback of these stores.
+#[test]
+fn refuses_a_restore_on_the_stores_of_a_generation_that_the_data_has_abandoned() {
+    assert_caught(Mutant::IgnoresHiddenMarks, Property::Stability, create_settings(), |world| {
+        seal_by_later_disk(world)?;
+        abandon_generation_1(world)?;
+        take_backup(world)?;
+        replace_disks(world, 2, 1)?;
+        let request = OperatorRequest::PlanRestore(create_take_over_request());
+        assert_refused(world.call_coordinator(request)?.1, "the data has abandoned generation 1");
+        start_generation(world).map(drop)
     });
 }
 

@@ -84,6 +84,22 @@ pub fn verify_continued_generation(
     }
 }
 
+/// Checks that the replicas have kept every mark of the restore's generation, since one may prove a
+/// rollback of its stores (G5).
+pub fn check_no_hidden_marks(input: PlanInput<'_>) -> Result<(), RecoveryError> {
+    let generation = input.epoch.get_generation();
+    match input.report.nodes.highest_mark_epoch.map_or(0, |epoch| epoch.get_generation()) {
+        _ if is_mutant!(IgnoresHiddenMarks) => Ok(()),
+        _ if input.kept.state.header.has_abandoned(input.epoch) => {
+            Err(RecoveryError::AbandonedGeneration(generation))
+        }
+        shown if shown > generation && !is_mutant!(RestoresOnEarlierGeneration) => {
+            Err(RecoveryError::LaterMark { generation, shown })
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Returns the highest generation that an earlier restore has abandoned, by the data or a store's record.
 pub fn find_abandoned_generation(PlanInput { report, kept, .. }: PlanInput<'_>) -> u8 {
     let recorded = report.stores.own_records.iter().map(|record| record.abandoned_generation);

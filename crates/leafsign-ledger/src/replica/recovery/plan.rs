@@ -104,6 +104,17 @@ pub enum RecoveryError {
          generation {generation}; whatever generation {shown} has recorded is then lost"
     )]
     ReplacedGeneration { generation: u8, shown: u8, source_name: &'static str },
+    #[error(
+        "a replica has seen a mark of generation {shown}, which can hide another node's proof that the stores of \
+         generation {generation} were rolled back. Stop each signer that has served generation {shown}, and move \
+         `signer.state` out of its data directory. Start every signer, restart every replica, and repeat this command"
+    )]
+    LaterMark { generation: u8, shown: u8 },
+    #[error(
+        "the data has abandoned generation {0}, whose stores these are. Put the data's own stores in \
+         `reservation_stores`, or restore a backup of generation {0}, or run {STORES_LOST}"
+    )]
+    AbandonedGeneration(u8),
     #[error("--stores-lost needs --generation N, from 1 to {MAX_GENERATION}; it is {0}")]
     InvalidGeneration(u8),
     #[error(

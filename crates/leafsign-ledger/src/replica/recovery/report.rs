@@ -44,6 +44,9 @@ pub struct NodeReport {
     pub commit_count: u64,
     /// The highest entry that some node knows to be committed, in any history.
     pub highest_commit: Option<LogPosition>,
+    /// The highest epoch of a node's mark, also of an abandoned generation. A replica keeps only its signers'
+    /// highest mark, so `highest_commit` and `lost_marks` may lack those of the earlier generations.
+    pub highest_mark_epoch: Option<Epoch>,
     /// The log's voters, if all of them have heads and `highest_commit` is of the log's last epoch.
     /// A cold start, or the switch to heads, may have created their heads after an earlier commit.
     pub voters: Option<Arc<Members>>,

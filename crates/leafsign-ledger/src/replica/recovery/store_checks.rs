@@ -3,7 +3,7 @@
 use leafsign_protocol::is_mutant;
 use leafsign_protocol::operator::{RestoreRequest, StoresAssertion};
 
-use super::generation::verify_continued_generation;
+use super::generation::{check_no_hidden_marks, verify_continued_generation};
 use super::lost_history::find_lost_mark;
 use super::migration::lacks_accepted_mark;
 use super::plan::{PlanInput, RecoveryError};
@@ -45,6 +45,7 @@ pub fn verify_stores(
     if has_stores_rollback(input) {
         return Err(SealCause::StoresRolledBack.into());
     }
+    check_no_hidden_marks(input)?;
     if request.stores == StoresAssertion::Unstated {
         if stores.inherited_record.is_some() {
             return Err(RecoveryError::InterruptedMove);

@@ -46,6 +46,7 @@ impl NodeSurvey<'_> {
         let last = log.get_last().map(|mark| mark.position);
         let mut heard_peers = self.peers.list_known().filter(|peer| peer.has_recent_contact(now));
         let higher_peer = heard_peers.find(|peer| peer.get_status().disk.last > last);
+        let peer_epochs = self.peers.list_known().filter_map(|peer| peer.highest_mark_epoch);
         NodeReport {
             slots: self.slots,
             timing: self.config.timing,
@@ -59,6 +60,7 @@ impl NodeSurvey<'_> {
             loss: self.seal.map(Loss::from).or(loss).or(later_restore.map(Loss::LaterEpoch)),
             commit_count,
             highest_commit,
+            highest_mark_epoch: peer_epochs.chain(highest_commit.map(|it| it.term.epoch)).max(),
             voters: self.has_comparable_heads(highest_commit).then(|| log.get_members().clone()),
             lost_marks,
             common_version: self.common_version,
