@@ -168,6 +168,22 @@ fn shows_limit_of_two_snapshots_of_one_command_that_resume_in_turn() {
     assert!(violation.description.contains("a head went from"), "{violation}");
 }
 
+/// No replica outside the snapshot remains to contradict the outage.
+#[test]
+fn shows_limit_of_a_command_that_resumes_with_every_replica() {
+    let report = run_scenario(0, create_settings(), |world| {
+        let request = OperatorRequest::PrepareRestore(prepare_generation(world)?);
+        check_former_stores_stay_empty(world, &world.list_slots(), |world| {
+            (0..4).try_for_each(|_| {
+                world.send_to_replica(Slot(0), request.clone());
+                world.run_for(RESUMPTION_MS / 5)
+            })
+        })
+    });
+    let violation = report.violation.expect("the resumed command claims the emptied stores");
+    assert!(violation.description.contains("has recreated"), "{violation}");
+}
+
 /// The restore fails because the stores refuse its writes, and `--nothing-lost` then succeeds.
 #[test]
 fn resumed_restore_that_had_failed_does_not_stop_the_ledger() {
