@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
-use leafsign_protocol::Epoch;
 use leafsign_protocol::operator::ReplicaStatus;
 use leafsign_protocol::signer::Readiness;
+use leafsign_protocol::{Epoch, Slot};
 
 use crate::commands::cluster::status::{ClusterStatus, State};
 use crate::operator::Operator;
@@ -14,6 +14,29 @@ use crate::operator::Operator;
 /// The statuses can share a slow link with the copies.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const PRINT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Fails a wait once no copy has reached a new length for `timeout`.
+struct ProgressTimer {
+    timeout: Duration,
+    copied_lens: BTreeSet<(Slot, u64)>,
+    advanced_at: Instant,
+}
+
+impl ProgressTimer {
+    fn new(now: Instant, timeout: Duration) -> Self {
+        Self { timeout, copied_lens: BTreeSet::new(), advanced_at: now }
+    }
+
+    fn record_copy(&mut self, now: Instant, slot: Slot, copied_len: u64) {
+        if self.copied_lens.insert((slot, copied_len)) {
+            self.advanced_at = now;
+        }
+    }
+
+    fn has_expired(&self, now: Instant) -> bool {
+        now - self.advanced_at >= self.timeout
+    }
+}
 
 fn list_statuses(status: &ClusterStatus) -> impl Iterator<Item = &ReplicaStatus> + Clone {
     status.replicas.iter().filter_map(|row| row.status.as_ref())
@@ -33,8 +56,8 @@ pub fn find_starting_epoch(status: &ClusterStatus, generation: u8) -> Option<(Ep
 /// Returns once `epoch` serves. Fails if no replica's log has it, if the ledger is sealed, or after the
 /// operator's timeout in which no copy has advanced.
 pub async fn wait_for_epoch(operator: &Operator, epoch: Epoch) -> anyhow::Result<()> {
-    let (mut positions, mut advanced_at) = (BTreeSet::new(), Instant::now());
-    let mut printed_at = advanced_at;
+    let mut printed_at = Instant::now();
+    let mut timer = ProgressTimer::new(printed_at, operator.timeout);
     loop {
         let status = ClusterStatus::collect(operator).await;
         let members = list_statuses(&status)
@@ -49,13 +72,11 @@ pub async fn wait_for_epoch(operator: &Operator, epoch: Epoch) -> anyhow::Result
         for (slot, copy) in
             list_statuses(&status).filter_map(|it| Some((it.id.slot, it.catch_up.0?)))
         {
-            if positions.insert((slot, copy.copied_len)) {
-                advanced_at = Instant::now();
-            }
+            timer.record_copy(Instant::now(), slot, copy.copied_len);
             descriptions
                 .push(format!("{slot} has copied {} of {} bytes", copy.copied_len, copy.total_len));
         }
-        if advanced_at.elapsed() >= operator.timeout {
+        if timer.has_expired(Instant::now()) {
             bail!(
                 "epoch {epoch} has made no progress for {:?}; see `leafsign cluster status`",
                 operator.timeout
@@ -66,5 +87,26 @@ pub async fn wait_for_epoch(operator: &Operator, epoch: Epoch) -> anyhow::Result
             printed_at = Instant::now();
         }
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timer_expires_only_after_a_timeout_without_a_new_length() {
+        let start_time = Instant::now();
+        let get_time = |seconds| start_time + Duration::from_secs(seconds);
+        let mut timer = ProgressTimer::new(start_time, Duration::from_secs(15));
+        for seconds in (10..=100).step_by(10) {
+            assert!(!timer.has_expired(get_time(seconds)), "it expired after {seconds} s");
+            timer.record_copy(get_time(seconds), Slot(1), seconds);
+            timer.record_copy(get_time(seconds), Slot(2), 0);
+        }
+        // Neither a stalled copy nor a restarted one is progress.
+        timer.record_copy(get_time(110), Slot(1), 100);
+        timer.record_copy(get_time(112), Slot(1), 10);
+        assert_eq!([114, 115].map(|seconds| timer.has_expired(get_time(seconds))), [false, true]);
     }
 }
