@@ -250,6 +250,14 @@ async fn recover_restored(
     let origin = shown_plan.origin.0.context("the plan of a restore names no cluster")?;
     check_generation_has_no_receipt(args, origin)?;
     add_keys_of_receipt(args, origin, &mut shown_plan);
+    if args.take_over
+        && let Some(highest) = ClusterStatus::collect(operator).await.highest_generation
+        && highest > shown_plan.epoch.get_generation()
+    {
+        eprintln!(
+            "warning: this restore abandons generation {highest}, and whatever it has recorded"
+        );
+    }
     if args.dry_run {
         return print_result(options, &describe_plan(&shown_plan), |_| format_plan(&shown_plan));
     }

@@ -319,7 +319,8 @@ fn ledger_abandons_the_generation_that_sealed_it_and_keeps_its_number() {
     });
     assert_eq!(cluster.get_cluster_status()["highest_generation"], 1);
     production.assert_failure("leafsign recover --restored --take-over --yes", 1, expected);
-    production.run_shell(RESTORED);
+    let output = production.run_shell(&format!("{RESTORED} 2>&1"));
+    assert!(output.contains("this restore abandons generation 1"), "{output}");
     cluster.wait_until_ready();
     checker.sign_round(&production, 0, KEYS);
 

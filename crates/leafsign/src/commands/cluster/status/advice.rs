@@ -79,8 +79,7 @@ fn assess_quorum(
         }
         let partial_copies = describe_partial_copies(statuses);
         if !idle.is_empty() {
-            let ready = statuses.iter().filter(|status| status.readiness == Readiness::Ready);
-            let remedy = describe_later_generation(ready.copied()).or(describe_unfinished_change(replicas, statuses)).unwrap_or(
+            let remedy = describe_later_generation(statuses).or(describe_unfinished_change(replicas, statuses)).unwrap_or(
                 "A replica that is started rejoins by itself; for a lost machine, run `leafsign cluster replace`.".into(),
             );
             let note = partial_copies.map_or(String::new(), |advice| format!(" Also {advice}"));
@@ -109,10 +108,9 @@ fn assess_quorum(
     });
     if let Some((_, _, cause)) = seals.max() {
         // A replica that has seen a later generation looks for its head in that generation's stores.
-        let advice =
-            describe_later_generation(statuses.iter().copied()).map_or(cause.clone(), |it| {
-                format!("{it} Only if `reservation_stores` names that generation's stores: {cause}")
-            });
+        let advice = describe_later_generation(statuses).map_or(cause.clone(), |it| {
+            format!("{it} Only if `reservation_stores` names that generation's stores: {cause}")
+        });
         return (State::Sealed, Some(advice));
     }
     if expired_replicas.is_some() {
@@ -172,16 +170,23 @@ fn describe_unfinished_change(
 }
 
 /// A replica whose log or head has an entry of a later generation never follows an earlier one.
-fn describe_later_generation<'a>(
-    statuses: impl Iterator<Item = &'a ReplicaStatus>,
-) -> Option<String> {
-    let generation =
-        statuses.filter_map(|status| status.generation.0).find(|it| it.highest > it.current)?;
-    Some(format!(
-        "A node or a store shows generation {}, which may have replaced this ledger; see \"A later generation holds a \
-         replica\" in docs/operating/recovery.md.",
-        generation.highest
+fn describe_later_generation(statuses: &[&ReplicaStatus]) -> Option<String> {
+    let highest = statuses.iter().filter_map(|status| Some(status.generation.0?.highest)).max()?;
+    let is_replaced = match find_serving_generation(statuses) {
+        Some(generation) => generation < highest,
+        None => (statuses.iter().filter_map(|status| status.generation.0))
+            .any(|it| it.highest > it.current),
+    };
+    is_replaced.then(|| format!(
+        "A node or a store shows generation {highest}, which may have replaced this ledger; see \"A later generation holds a \
+         replica\" in docs/operating/recovery.md."
     ))
+}
+
+/// Returns the generation of the ready replicas. A disk of an abandoned generation has a higher one.
+pub fn find_serving_generation(statuses: &[&ReplicaStatus]) -> Option<u8> {
+    let ready = statuses.iter().filter(|status| status.readiness == Readiness::Ready);
+    ready.filter_map(|status| Some(status.generation.0?.current)).max()
 }
 
 /// Returns whether `slot` is ready or only lacks the old history, and every ready replica in `statuses` counts its vote.
@@ -369,6 +374,25 @@ mod tests {
     use super::super::ClusterStatus;
     use super::super::tests::create_row;
     use super::*;
+
+    #[test]
+    fn names_the_disk_of_an_abandoned_generation() {
+        let rows = [1, 0, 0].into_iter().zip(0..).map(|(current, slot)| {
+            create_row(slot, |status| {
+                let (origin, lacks_sectors_backup) = Default::default();
+                status.generation.0 = Some(GenerationStatus {
+                    origin,
+                    current,
+                    highest: current,
+                    lacks_sectors_backup,
+                });
+                status.readiness = if slot == 0 { Readiness::NotReady } else { Readiness::Ready };
+            })
+        });
+        let status = ClusterStatus::combine(rows.collect());
+        assert_eq!((status.generation, status.highest_generation), (Some(0), Some(1)));
+        assert!(status.advice.unwrap().contains("A later generation holds a replica"));
+    }
 
     #[test]
     fn names_a_later_generation_if_a_replica_does_not_vote() {

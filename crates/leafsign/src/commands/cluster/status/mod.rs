@@ -204,7 +204,8 @@ impl ClusterStatus {
                 .map(|status| status.cluster_version)
                 .max()
                 .filter(|version| *version > 0),
-            generation: statuses.iter().filter_map(|it| Some(it.generation.0?.current)).max(),
+            generation: advice::find_serving_generation(&statuses)
+                .or(statuses.iter().filter_map(|it| Some(it.generation.0?.current)).max()),
             highest_generation: statuses
                 .iter()
                 .filter_map(|it| Some(it.generation.0?.highest))
