@@ -12,8 +12,9 @@ A restore also skipped its search for shared seeds from cluster version 4 on, so
 **Options.** Every replica applies the check in the state, so a stricter one there would make old and new replicas diverge. The state also lacks the identifiers of the keys that earlier restores have lost.
 
 **The fix.** The leader compares an import's identifier with those of the lost keys in a quorum of the records. Without such a quorum, the import waits. A restore freezes each kept key whose identifier a missing key has.
+The records alone would forget the identifiers in a new generation. So from cluster version 6 a restore also logs them, and each later restore merges them into its records.
 
-**Tests.** `refuses_the_seed_of_a_lost_key_with_other_parameters`, `restore_freezes_a_key_whose_seed_a_lost_key_has`
+**Tests.** `refuses_the_seed_of_a_lost_key_with_other_parameters`, `refuses_the_seed_of_a_lost_key_after_the_loss_of_the_stores`, `restore_freezes_a_key_whose_seed_a_lost_key_has`
 
 ## Another key's last signature
 

@@ -369,6 +369,7 @@ impl LedgerState {
                 }
             }
             Decision::AbandonGeneration(generation) => self.header.abandon_generation(generation),
+            Decision::SetAbsentSeedIds(seed_ids) => self.recovery.absent_seed_ids = seed_ids.into(),
             Decision::SetCoveredPosition(position) => {
                 self.recovery.covered_position = position;
             }

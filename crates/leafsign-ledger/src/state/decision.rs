@@ -26,7 +26,7 @@ use super::version_4_recovery::{EpochRecord, Receipt};
 use crate::ReplicaError;
 pub use crate::reservations::Seal;
 use crate::reservations::{RecordedControls, RecordedSectors, StorePlacement, Version4Placement};
-use crate::reservations::{RecordedSeals, SkippedRange};
+use crate::reservations::{RecordedSeals, SeedId, SkippedRange};
 use crate::storage::{CachedIdHash, TermHasher};
 
 /// The payload of an entry: the leader's clocks, and what it decided since its previous entry.
@@ -198,6 +198,8 @@ pub enum Decision {
     ArchiveLeafHashes(SliceId),
     /// Raises [`super::Header::abandoned_generation`]. Since cluster version 6.
     AbandonGeneration(u8),
+    /// Sets [`super::RecoveryState::absent_seed_ids`] in a restore. Since cluster version 6.
+    SetAbsentSeedIds(BTreeMap<super::CeilingId, SeedId>),
 }
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
@@ -584,7 +586,7 @@ impl Decision {
             Self::SupplyCertificateHashes(_) | Self::AcceptLostRecords { .. } => 5,
             Self::ReleaseLeafHashes(_) | Self::ArchiveLeafHashes(_) => 5,
             Self::SetSectors(_) | Self::SetReplicaChanges { .. } => 5,
-            Self::AbandonGeneration(_) => 6,
+            Self::AbandonGeneration(_) | Self::SetAbsentSeedIds(_) => 6,
         }
     }
 

@@ -216,6 +216,8 @@ pub struct RecoveryState {
     pub sectors_index: u64,
     /// Where each restore of this history has cut the audit log, from cluster version 5 on.
     pub restore_boundaries: Arc<Vec<leafsign_protocol::audit::RestoreBoundary>>,
+    /// The seeds of the keys in [`LedgerState::absent_ceilings`], for the records of a new generation (G4).
+    pub absent_seed_ids: Arc<BTreeMap<CeilingId, crate::reservations::SeedId>>,
     #[serde(skip)]
     pub version_4: Version4Recovery,
 }
@@ -322,6 +324,7 @@ impl LedgerState {
     pub fn list_absent_keys(&self) -> impl Iterator<Item = RecordedKey> {
         let ceilings = self.absent_ceilings.iter();
         ceilings.map(|(id, ceiling)| RecordedKey {
+            seed_id: self.recovery.absent_seed_ids.get(id).copied(),
             sectors: self.recovery.absent_sectors.get(id).copied(),
             controls: self.controls.absent.get(id).copied().map(Box::new),
             ..RecordedKey::from_ceiling(*id, *ceiling)

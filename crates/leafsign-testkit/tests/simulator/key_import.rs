@@ -86,6 +86,19 @@ fn refuses_the_seed_of_a_lost_key_with_other_parameters() {
     });
 }
 
+#[test]
+fn refuses_the_seed_of_a_lost_key_after_the_loss_of_the_stores() {
+    assert_passes(&create_settings(), |world| {
+        assert!(import_key(world)?);
+        restore_backup(world, 0)?;
+        take_backup(world)?;
+        lose_everything(world, 1)?;
+        start_generation(world)?;
+        assert_eq!(import_higher_tree(world)?, Some(ErrorCode::AlreadyExists));
+        Ok(())
+    });
+}
+
 /// Release 0.5.0 admitted the second import.
 #[test]
 fn restore_freezes_a_key_whose_seed_a_lost_key_has() {

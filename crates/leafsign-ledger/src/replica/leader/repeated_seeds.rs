@@ -45,7 +45,7 @@ impl KeyIdentifiers {
 
 /// Refuses to import the seed of a key that a restore has lost, whatever its parameters (G4).
 ///
-/// Only the records have the seeds of such keys, so only the leader can check that.
+/// Only the records have the seeds of all such keys, so only the leader can check that.
 pub(super) fn check_seed_is_not_lost(
     state: &LedgerState,
     stores: &Stores,

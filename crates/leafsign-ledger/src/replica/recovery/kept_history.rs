@@ -108,6 +108,7 @@ impl KeptHistory {
             | Decision::Checkpoint
             | Decision::CheckDigest(_)
             | Decision::SetCoveredPosition(_)
+            | Decision::SetAbsentSeedIds(_)
             | Decision::ArchiveTrees { .. }
             | Decision::RecordEpoch(_)
             | Decision::RecordOutcome { .. }

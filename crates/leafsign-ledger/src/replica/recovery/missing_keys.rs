@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::reservations::{RecordedKey, SeedId};
-use crate::state::{AdminEvent, Change, KeyIndex, LedgerState};
+use crate::state::{AdminEvent, Change, Decision, KeyIndex, LedgerState};
 
 /// Returns the sorted names that `--accept-key-loss` takes.
 pub fn format_missing_keys(state: &LedgerState, missing_keys: &[RecordedKey]) -> Vec<String> {
@@ -34,6 +34,13 @@ pub fn list_seed_sharing_keys(state: &LedgerState, missing_keys: &[RecordedKey])
         !key.is_frozen && (has_unknown_seed || shared_ids.contains(seed_id))
     });
     keys.map(|((key_index, _), _)| key_index).collect()
+}
+
+/// Returns the decision with which the seeds of `absent_keys` outlive the stores, if `version` has it.
+pub fn record_absent_seeds(absent_keys: &[&RecordedKey], version: u32) -> Option<Decision> {
+    let seed_ids = absent_keys.iter().filter_map(|key| Some((key.id, key.seed_id?)));
+    let decision = Decision::SetAbsentSeedIds(seed_ids.collect());
+    (!absent_keys.is_empty() && version >= decision.get_min_version()).then_some(decision)
 }
 
 pub fn create_freeze(state: &LedgerState, key_index: KeyIndex) -> Change {

@@ -8,7 +8,9 @@ use leafsign_protocol::operator::{KeyLoss, OperatorId, RecoveryPlan, RestoreRequ
 use leafsign_protocol::{Appended, LogPosition, Slot, TokenHash, is_mutant};
 
 use super::lost_history::{create_missing_seal, find_lost_mark};
-use super::missing_keys::{create_freeze, format_missing_keys, list_seed_sharing_keys};
+use super::missing_keys::{
+    create_freeze, format_missing_keys, list_seed_sharing_keys, record_absent_seeds,
+};
 use super::plan::{Draft, Plan, PlanInput, RecoveryError, SECTORS_VERSION};
 use super::restrictions::list_restrictions;
 use crate::replica::seal_cause::SealCause;
@@ -214,6 +216,7 @@ pub fn plan_restore(
         membership: limits.membership,
         ..Draft::new(input, cause, &action, version)
     };
+    draft.decisions.extend(record_absent_seeds(&absent_keys, version));
     draft.record = StoreRecord { pending_restore: Some(epoch), lost_mark, ..limits.record };
     draft.record.merge_keys(kept_keys);
 

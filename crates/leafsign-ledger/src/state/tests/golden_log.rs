@@ -270,6 +270,8 @@ fn create_log() -> Vec<Entry> {
         fixture.apply_valid([Decision::RewrapSeeds(rewrapping.into())]);
     }
     fixture.apply_valid([Decision::AbandonGeneration(2)]);
+    let seed_ids = [(CeilingId([1; 7]), crate::reservations::SeedId([2; 8]))];
+    fixture.apply_valid([Decision::SetAbsentSeedIds(seed_ids.into())]);
     fixture.apply_each_control_event();
     fixture.entries
 }
