@@ -26,6 +26,7 @@ The count also included a replica for some seconds after its own row showed it a
 A replica reports nothing until its scrub has examined the present state, so it is no full copy between the end of a copy and that step.
 
 - The scrub asks for the start of every lost range. It prefers a peer that reports the record, and goes on without a pause while repairs succeed.
+  At first it chose the offset with the fewest requests. After `repair-archive` had filled a gap of 95 MB on one replica, the others then kept asking for the starts of placeholders, which lie inside records. Every second step now asks for the start of a range.
 - A replica is a full copy if every answering replica lacks what it lacks. The status, `cluster apply` and the leader's guard of a removal use that.
 - The status counts only replicas that answer the command, and is `degraded` while a voter is no full copy.
 - A replica passes an acceptance on only if no report has the range. The command also makes each replica read the range, in its renamed segments too. An unreadable block, a silent replica or an earlier release needs `--without-replicas`.

@@ -187,7 +187,7 @@ impl Replica {
             .iter()
             .copied()
             .filter(|it| !accepted_losses.covers_range(&(*it..it + 1)));
-        self.scrub.find_suppliers(unaccepted, &reports[1..]);
+        self.scrub.find_suppliers(unaccepted, &reports[0].1, &reports[1..]);
         let event =
             self.scrub.handle_scrubbed(now, cursor, damaged_offsets, (install_count, &sources));
         self.route_scrub_event(event, actions);

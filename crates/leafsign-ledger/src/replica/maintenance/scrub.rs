@@ -44,6 +44,10 @@ pub struct Scrub {
     missing: Option<ExaminedRanges>,
     /// The sources that report records at an offset which this replica lacks, by that offset.
     suppliers: BTreeMap<u64, Vec<Slot>>,
+    /// The part of `suppliers` for which the offset starts a range that the source can supply.
+    /// Any other offset can be inside a record, where a placeholder starts.
+    start_suppliers: BTreeMap<u64, Vec<Slot>>,
+    step_count: u64,
 }
 
 /// The result of the latest job.
@@ -99,6 +103,8 @@ impl Scrub {
             is_applier_blocked: false,
             missing: None,
             suppliers: BTreeMap::new(),
+            start_suppliers: BTreeMap::new(),
+            step_count: 0,
         }
     }
 
@@ -124,15 +130,24 @@ impl Scrub {
     pub fn find_suppliers(
         &mut self,
         damaged_offsets: impl Iterator<Item = u64>,
+        own_report: &ArchiveReport,
         reports: &[(Slot, ArchiveReport)],
     ) {
-        let list_suppliers = |offset: u64| {
-            let suppliers = (reports.iter())
-                .filter(|(_, it)| it.classify_range(&(offset..offset + 1)) != RangeState::Missing);
-            (offset, Vec::from_iter(suppliers.map(|(slot, _)| *slot)))
+        let may_have_byte = |report: &ArchiveReport, offset: u64| {
+            report.classify_range(&(offset..offset + 1)) != RangeState::Missing
         };
-        let suppliers = damaged_offsets.map(list_suppliers);
-        self.suppliers = suppliers.filter(|(_, slots)| !slots.is_empty()).collect();
+        (self.suppliers, self.start_suppliers) = Default::default();
+        for offset in damaged_offsets {
+            for (slot, report) in reports.iter().filter(|(_, it)| may_have_byte(it, offset)) {
+                self.suppliers.entry(offset).or_default().push(*slot);
+                let is_start = offset.checked_sub(1).is_none_or(|previous| {
+                    may_have_byte(own_report, previous) || !may_have_byte(report, previous)
+                });
+                if is_start {
+                    self.start_suppliers.entry(offset).or_default().push(*slot);
+                }
+            }
+        }
     }
 
     /// Returns the lowest offset of a damaged record whose loss is not accepted.
@@ -247,6 +262,7 @@ impl Scrub {
         let byte_count =
             (2 * archive_len / step_count).clamp(MIN_STEP_BYTES, MAX_STEP_BYTES) as usize;
         self.step = Step::Verifying;
+        self.step_count += 1;
         Some(ScrubEvent::Verify { cursor: self.cursor, byte_count })
     }
 
@@ -293,7 +309,8 @@ impl Scrub {
 
     /// Asks for the record with the fewest requests. Each of `sources` is asked for each record
     /// without a pause. After that, each step sends one request, if possible to a source that reports the
-    /// record, and each successful repair sends the next of those.
+    /// record, and each successful repair sends the next of those. Repairs and every second step prefer
+    /// `start_suppliers`, and the other steps keep a start that cannot be repaired from blocking the rest.
     fn request_records(
         &mut self,
         now: Duration,
@@ -304,12 +321,15 @@ impl Scrub {
         let has_repaired = matches!(self.step, Step::Repairing { offset } if !self.request_counts.contains_key(&offset));
         self.step = Step::Waiting { until: now + self.step_interval };
         let counts = self.request_counts.iter().map(|(offset, count)| (*count, *offset));
-        let supplied = counts.clone().filter(|(_, offset)| self.suppliers.contains_key(offset));
+        let prefers_starts = has_repaired || self.step_count.is_multiple_of(2);
+        let suppliers = match prefers_starts && !self.start_suppliers.is_empty() {
+            true => &self.start_suppliers,
+            false => &self.suppliers,
+        };
+        let supplied = counts.clone().filter(|(_, offset)| suppliers.contains_key(offset));
         let ((request_count, offset), peers) = match (counts.clone().min()?, supplied.min()) {
             (first, _) if first.0 < sources.len() => (first, sources),
-            (_, Some(first)) if is_new_step || has_repaired => {
-                (first, &self.suppliers[&first.1][..])
-            }
+            (_, Some(first)) if is_new_step || has_repaired => (first, &suppliers[&first.1][..]),
             (first, _) if is_new_step => (first, sources),
             _ => return None,
         };
@@ -399,6 +419,27 @@ mod tests {
         while report_damage(&mut scrub, [64]).is_some() {}
         let event = report_damage(&mut scrub, [64, 128]);
         assert!(matches!(event, Some(ScrubEvent::Request { offset: 128, .. })));
+    }
+
+    #[test]
+    fn asks_for_the_start_of_a_lost_range_before_the_placeholders_inside_it() {
+        let create_report = |ranges| ArchiveReport {
+            archive_len: 1000,
+            missing: Some(Arc::new(RangeList::new(ranges))),
+        };
+        let own_report = create_report(vec![64..500, 900..901]);
+        let reports = [(Slot(1), create_report(vec![900..901, 950..951]))];
+        let mut scrub = Scrub::new(START, 0, 0);
+        scrub.request_counts = [(64, 100), (200, 2), (300, 2)].into();
+        let requests = Vec::from_iter((1..=4).map(|step| {
+            assert!(scrub.poll(step * (STEP_TIMEOUT + SCRUB_INTERVAL), 0).is_some());
+            scrub.find_suppliers([64, 200, 300].into_iter(), &own_report, &reports);
+            match report_damage(&mut scrub, [64, 200, 300]) {
+                Some(ScrubEvent::Request { peer: Slot(1), offset, .. }) => offset,
+                event => panic!("step {step} sent {event:?}"),
+            }
+        }));
+        assert_eq!(requests, [200, 64, 300, 64]);
     }
 
     /// Returns an archive of three blobs, with a placeholder for the first `damaged_count`, and the
