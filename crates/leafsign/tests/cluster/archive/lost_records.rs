@@ -285,7 +285,7 @@ fn backups_and_searches_state_an_accepted_loss_of_a_record_and_its_index() {
 }
 
 /// Takes a backup that has a placeholder, and then gives a replica the record back. Returns the cluster, and
-/// the script that damages the backup's first piece.
+/// the script that damages the piece with the placeholder.
 fn back_up_a_placeholder() -> (RecordedCluster, String) {
     let recorded = start_cluster();
     let fixture = &recorded.fixture;
@@ -299,7 +299,12 @@ fn back_up_a_placeholder() -> (RecordedCluster, String) {
         let output = recorded.run_shell("! leafsign cluster backup --output backup 2>&1");
         output.contains("is saved and can be restored, but lacks").then_some(())
     });
-    let piece_name = recorded.run_shell("ls backup/archive-* | head -1");
+    // A backup that precedes the placeholder saves the records before it as a piece of their own.
+    let piece_names = recorded.run_shell("ls backup/archive-*");
+    let precedes_record = |name: &&str| {
+        name.split('-').nth(1).and_then(|start| start.parse().ok()).is_some_and(|it| offset > it)
+    };
+    let piece_name = piece_names.lines().rfind(precedes_record).unwrap();
     let file = std::fs::OpenOptions::new().write(true).open(segment_path).unwrap();
     file.write_all_at(b"lost-request", offset as u64).unwrap();
     (recorded, format!("chmod u+w {0}; echo damage > {0}", piece_name.trim()))
