@@ -144,6 +144,25 @@ fn completed_copy_keeps_no_checksum_of_the_records_in_its_gap() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: a completion discards the records of unfinished segments")]
+fn known_issue_completed_copy_keeps_the_records_that_lookups_have_fetched() {
+    let mut source = Replica::create_empty(1);
+    source.archive.set_history_hash(Some(*b"hash"));
+    source.append_bindings(0..COUNT);
+    source.restart().unwrap();
+    let mut replica = Replica::create_partial(&source);
+    replica.check_number(&source, 3);
+
+    let Replica { disk, options, archive, saved_len } = replica;
+    archive.complete_partial_copy(&[]).unwrap();
+    let archive = open_partitioned(&disk, &options, saved_len).unwrap();
+    assert!(
+        matches!(find_number(&archive, 3), Ok(Some(_))),
+        "known issue: a completion discards the records of unfinished segments"
+    );
+}
+
 /// The source had not read the record when it sent its bytes.
 #[test]
 fn takes_the_placeholder_of_a_lost_record_without_fetching_its_run() {

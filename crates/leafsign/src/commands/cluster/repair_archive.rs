@@ -80,9 +80,12 @@ fn complete_copy(mut directory: StoppedDirectory, args: &Args) -> anyhow::Result
          --missing-byte-count {missing_len}; the retries of the requests in those bytes then fail, or get new leaves"
     );
     directory.complete_copy().with_context(|| format!("cannot complete {name}"))?;
+    let next_step = if missing_len > 0 { "\nFirst restart each other partial copy." } else { "" };
     Ok((
         json!({ "copied_byte_count": supplied_len, "missing_byte_count": missing_len }),
-        format!("completed {name}: {supplied_len} bytes copied, {missing_len} bytes missing"),
+        format!(
+            "completed {name}: {supplied_len} bytes copied, {missing_len} bytes missing{next_step}"
+        ),
     ))
 }
 
