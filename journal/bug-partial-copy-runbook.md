@@ -24,10 +24,11 @@ That does not help if the backup or the snapshot ends before the records that th
 
 The first version filled only the missing segments, and left the halves of the records at a gap's ends as damage. In the simulator, a partial copy that fetched those halves then had not finished after 20 s. The placeholders now cover them too.
 On real processes, 2 of 5 completed copies then never served. They had kept the checksums of fetched records that were now placeholders, and took those spans for misplaced. The command now removes these checksums.
-A second partial copy that kept running mixed the blocks that its lookups had fetched into the gap's placeholders, and `accept-lost-records` was then refused. The runbook restarts it, which discards those blocks. Their few bindings are lost, although a disk had them: `known_issue_completed_copy_keeps_the_records_that_lookups_have_fetched`.
+A second partial copy that kept running mixed the blocks that its lookups had fetched into the gap's placeholders, and `accept-lost-records` was then refused. The runbook restarts it, which discards those blocks. Their few bindings are lost, although a disk had them: `known_issue_completed_copy_keeps_the_records_of_an_unfinished_segment`.
 
 Two histories have valid records at one offset, so checksums do not show that a source fits. The partial copy's history must have the mark of the source's checkpoint.
 That hash can be among the missing records. The source then fits if it has the same origin and the same latest restore, since only a restore forks the committed entries. A rollback of both the disks and the stores that nothing has detected defeats this test, and has already reused leaves.
+That refused the very backup from which the ledger had been restored, and lost its bindings. The state does not keep the restored mark, so the operator can now pass `--assume-same-history`. It does not override a hash that differs.
 
 ## Tests
 

@@ -16,6 +16,8 @@ pub struct StoppedDirectory {
     archive: Archive,
     /// The directories that can supply the old history of a partial copy.
     sources: Vec<RecordSource>,
+    /// Whether the operator states that this history has a source's mark, if its own hash is unavailable.
+    pub assumes_same_history: bool,
 }
 
 impl StoppedDirectory {
@@ -25,7 +27,7 @@ impl StoppedDirectory {
     ) -> Result<Self, ReplicaError> {
         let (state, archive_len) = read_state(&**file_system)?;
         let archive = open_archive(file_system, options, archive_len, false)?;
-        Ok(Self { state, archive, sources: Vec::new() })
+        Ok(Self { state, archive, sources: Vec::new(), assumes_same_history: false })
     }
 
     pub fn is_partial(&self) -> bool {
@@ -46,7 +48,8 @@ impl StoppedDirectory {
     pub fn add_source(&mut self, file_system: Arc<dyn FileSystem>) -> Result<(), ReplicaError> {
         let (source, true) = self.open_source(file_system)? else {
             return Err(refuse(
-                "it may hold another history; use data from before the point to which the ledger was restored, or from after that restore",
+                "it may hold another history. Use data from after the ledger's latest restore. If it is the \
+                 restore point of that restore, or an earlier point of that history, pass --assume-same-history",
             ));
         };
         self.sources.push(source);
@@ -78,7 +81,7 @@ impl StoppedDirectory {
             Err(error @ StorageError::Io { .. }) => return Err(error.into()),
             _ if mark.position.index >= self.state.history.get_next_index() => None,
             // The hash can be in a record that no disk has.
-            result => result.ok().flatten(),
+            result => result.ok().flatten().or(self.assumes_same_history.then_some(true)),
         };
         // Only a restore forks the committed entries.
         let is_same_branch =

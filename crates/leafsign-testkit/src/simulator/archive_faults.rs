@@ -143,11 +143,13 @@ impl World {
         &mut self,
         slot: Slot,
         sources: &[(SnapshotIndex, Slot)],
+        assumes_same_history: bool,
     ) -> Result<Completion, ReplicaError> {
         let node = NodeId::Replica(slot);
         self.inject_fault(Fault::Stop { nodes: vec![node], how: Stop::Kill, downtime_ms: 100 });
         let disk: Arc<dyn FileSystem> = Arc::new(self.replicas[&node].disk.clone());
         let mut directory = StoppedDirectory::open(&disk, &self.settings.create_storage_options())?;
+        directory.assumes_same_history = assumes_same_history;
         for (snapshot, slot) in sources {
             let disk = &self.snapshots[*snapshot].replicas[usize::from(slot.0)].disk;
             directory.add_source(Arc::new(disk.deep_copy()))?;

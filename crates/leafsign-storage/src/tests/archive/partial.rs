@@ -146,19 +146,21 @@ fn completed_copy_keeps_no_checksum_of_the_records_in_its_gap() {
 
 #[test]
 #[should_panic(expected = "known issue: a completion discards the records of unfinished segments")]
-fn known_issue_completed_copy_keeps_the_records_that_lookups_have_fetched() {
+fn known_issue_completed_copy_keeps_the_records_of_an_unfinished_segment() {
     let mut source = Replica::create_empty(1);
     source.archive.set_history_hash(Some(*b"hash"));
     source.append_bindings(0..COUNT);
     source.restart().unwrap();
     let mut replica = Replica::create_partial(&source);
-    replica.check_number(&source, 3);
+    replica.fetch_from(&source, FetchLimits { background_len: 1500, ..DEMANDS_ONLY }).unwrap();
+    let sparse_name = list_files(&replica.disk, "archive-remote-segment-").remove(0);
+    let fetched = read_file(&replica.disk, &sparse_name);
 
-    let Replica { disk, options, archive, saved_len } = replica;
+    let Replica { disk, archive, .. } = replica;
     archive.complete_partial_copy(&[]).unwrap();
-    let archive = open_partitioned(&disk, &options, saved_len).unwrap();
+    let segment = read_file(&disk, &sparse_name.replace("remote-segment-", ""));
     assert!(
-        matches!(find_number(&archive, 3), Ok(Some(_))),
+        segment[500..1000] == fetched[500..1000],
         "known issue: a completion discards the records of unfinished segments"
     );
 }

@@ -7,7 +7,7 @@ use leafsign_protocol::mutants::Mutant;
 use leafsign_protocol::operator::{OperatorRequest, ReplicaStatus, Role};
 use leafsign_testkit::simulator::{
     Answer, Fault, MAIN_KEY, NodeId, Property, Request, SeedRunner, Settings, StalledWorkers, Stop,
-    World, run_partial_seed,
+    World, run_partial_seed, run_scenario,
 };
 
 use crate::script::*;
@@ -286,7 +286,10 @@ fn completes_a_partial_copy_from_a_recent_snapshot() {
         let old_requests = sign_old_requests(world)?;
         world.inject_fault(Fault::TakeSnapshot);
         let (new_requests, full, partial) = lose_the_only_full_copy(world)?;
-        assert_eq!(world.complete_partial_copy(partial, &[(0, full)]).unwrap().missing_len, 0);
+        assert_eq!(
+            world.complete_partial_copy(partial, &[(0, full)], false).unwrap().missing_len,
+            0
+        );
         world.run_for(5000)?;
         finish_copy(world)?;
         world.wait_for_recovery()?;
@@ -304,7 +307,7 @@ fn completes_a_partial_copy_from_an_old_snapshot_and_keeps_its_own_bindings() {
         world.inject_fault(Fault::TakeSnapshot);
         (0..3).try_for_each(|_| sign_old_requests(world).map(drop))?;
         let (new_requests, full, partial) = lose_the_only_full_copy(world)?;
-        let completion = world.complete_partial_copy(partial, &[(0, full)]).unwrap();
+        let completion = world.complete_partial_copy(partial, &[(0, full)], false).unwrap();
         assert!(completion.supplied_len > 0 && completion.missing_len > 0, "{completion:?}");
         world.run_for(5000)?;
         finish_copy(world)?;
@@ -323,11 +326,38 @@ fn completes_no_partial_copy_from_a_history_that_a_restore_has_dropped() {
         drop_frames_in_flight(world)?;
         restore_backup(world, 0)?;
         let (_, slot) = replace_disk(world)?;
-        let error = world.complete_partial_copy(slot, &[(0, slot)]).unwrap_err();
-        assert!(error.to_string().contains("another history"), "{error}");
+        for assumes_same_history in [false, true] {
+            let result = world.complete_partial_copy(slot, &[(0, slot)], assumes_same_history);
+            assert!(result.is_err_and(|error| error.to_string().contains("another history")));
+        }
         world.run_for(2000)?;
         finish_copy(world)
     });
+}
+
+/// The hash of the snapshot's mark is in an unfetched block, which holds those of 4,096 entries.
+#[test]
+fn completes_a_partial_copy_from_before_a_restore_only_with_the_operator_s_assumption() {
+    let report = run_scenario(0, create_partial_settings(), |world: &mut World| {
+        sign_old_requests(world)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        world.run_for(2000)?;
+        take_backup(world)?;
+        drop_frames_in_flight(world)?;
+        restore_backup(world, 1)?;
+        while world
+            .list_statuses()
+            .all(|it| it.applied.is_none_or(|mark| mark.position.index < 4200))
+        {
+            keep_signing(world, 5000)?;
+        }
+        let (_, slot) = replace_disk(world)?;
+        let error = world.complete_partial_copy(slot, &[(0, slot)], false).unwrap_err();
+        assert!(error.to_string().contains("--assume-same-history"), "{error}");
+        assert!(world.complete_partial_copy(slot, &[(0, slot)], true).unwrap().supplied_len > 0);
+        Ok(())
+    });
+    assert_eq!(report.violation, None);
 }
 
 /// The history's rate limits only a partial copy, which would need over a minute.
@@ -335,6 +365,7 @@ fn completes_no_partial_copy_from_a_history_that_a_restore_has_dropped() {
 fn lagging_replica_copies_all_that_it_lacks_before_it_votes() {
     assert_passes(&create_partial_settings(), |world| {
         keep_signing(world, 2000)?;
+        // The first handover for latency is due about now.
         assert!(world.run_until(TIMEOUT_MS, |world| world.find_leader().is_some())?);
         let slot = rank_slots(world)[2];
         kill(world, vec![NodeId::Replica(slot)], FAULT_DURATION_MS);

@@ -25,6 +25,9 @@ pub struct Args {
     /// For a partial copy, the number of bytes that no source has, which become placeholders
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     missing_byte_count: u64,
+    /// Use a source from before a restore, although the hash that proves its history is missing
+    #[arg(long)]
+    assume_same_history: bool,
 }
 
 pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
@@ -37,6 +40,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     leafsign_process::fill_random(&mut storage_options.hash_seed);
     let mut directory =
         StoppedDirectory::open(&target, &storage_options).with_context(describe_failure)?;
+    directory.assumes_same_history = args.assume_same_history;
     let (document, text) = match directory.is_partial() {
         true => complete_copy(directory, &args)?,
         false => repair_records(&mut directory, &args)?,
