@@ -144,6 +144,27 @@ fn completed_copy_keeps_no_checksum_of_the_records_in_its_gap() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: a completion discards the records of unfinished segments")]
+fn known_issue_completed_copy_keeps_the_records_of_an_unfinished_segment() {
+    let mut source = Replica::create_empty(1);
+    source.archive.set_history_hash(Some(*b"hash"));
+    source.append_bindings(0..COUNT);
+    source.restart().unwrap();
+    let mut replica = Replica::create_partial(&source);
+    replica.fetch_from(&source, FetchLimits { background_len: 1500, ..DEMANDS_ONLY }).unwrap();
+    let sparse_name = list_files(&replica.disk, "archive-remote-segment-").remove(0);
+    let fetched = read_file(&replica.disk, &sparse_name);
+
+    let Replica { disk, archive, .. } = replica;
+    archive.complete_partial_copy(&[]).unwrap();
+    let segment = read_file(&disk, &sparse_name.replace("remote-segment-", ""));
+    assert!(
+        segment[500..1000] == fetched[500..1000],
+        "known issue: a completion discards the records of unfinished segments"
+    );
+}
+
 /// The source had not read the record when it sent its bytes.
 #[test]
 fn takes_the_placeholder_of_a_lost_record_without_fetching_its_run() {
