@@ -287,9 +287,11 @@ mod tests {
         };
         assert!(!is_read_decoded(&mut writer).await);
         let membership = StoreMembership::from_set_number(1, std::slice::from_ref(&url));
+        // Without an owner, the record of a store that is no member would be a placeholder.
+        let owner = leafsign_protocol::Epoch { number: 1, nonce: 0 };
         for nonce in [1, 2] {
             let record =
-                StoreRecord { nonce, ..StoreRecord::default() }.with_membership(&membership);
+                StoreRecord { nonce, owner, ..StoreRecord::default() }.with_membership(&membership);
             assert!(writer.1.write_record(Duration::ZERO, &address, record.clone()));
             run_pending_request(&writer.0, &mut writer.1).await;
             assert!(!is_read_decoded(&mut writer).await);
