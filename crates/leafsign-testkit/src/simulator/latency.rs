@@ -41,6 +41,11 @@ impl World {
         self.network.set_latency(from, to, latency_ms);
     }
 
+    /// Delays only the bulk channel of a link, as a backlog in that channel does.
+    pub fn set_bulk_delay(&mut self, from: NodeId, to: NodeId, delay_ms: u64) {
+        self.network.set_bulk_delay(from, to, delay_ms);
+    }
+
     /// Delays each fsync of `slot` until its process ends.
     pub fn set_disk_delay(&mut self, slot: Slot, delay_ms: u64) {
         let process = self.get_replica(NodeId::Replica(slot)).process.as_mut();

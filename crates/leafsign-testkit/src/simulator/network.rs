@@ -93,6 +93,8 @@ pub struct Network {
 
 struct Link {
     latency_ms: u64,
+    /// Added to the latency of the bulk channel.
+    bulk_delay_ms: u64,
     /// By priority.
     last_delivery_us: [u64; 3],
     cut: Cut,
@@ -167,6 +169,10 @@ impl Network {
         self.get_link(from, to).latency_ms = latency_ms;
     }
 
+    pub fn set_bulk_delay(&mut self, from: NodeId, to: NodeId, delay_ms: u64) {
+        self.get_link(from, to).bulk_delay_ms = delay_ms;
+    }
+
     /// Ends all partitions, noise and limits. Frames that are already held arrive as scheduled.
     pub fn heal(&mut self, now_ms: u64) {
         self.set_noise(now_ms, Noise::default());
@@ -196,7 +202,8 @@ impl Network {
             return None;
         }
         let latency_ms = link.latency_ms * if is_retransmitted { 3 } else { 1 };
-        let delivery_ms = now_ms.max(link.cut_until_ms) + latency_ms + jitter_ms;
+        let queue_ms = if priority == Some(Priority::Bulk) { link.bulk_delay_ms } else { 0 };
+        let delivery_ms = now_ms.max(link.cut_until_ms) + latency_ms + jitter_ms + queue_ms;
         let Some(index) = priority.map(|priority| priority as usize) else {
             return Some(delivery_ms);
         };
@@ -227,6 +234,7 @@ impl Network {
     fn get_link(&mut self, from: NodeId, to: NodeId) -> &mut Link {
         self.links.entry((from, to)).or_insert_with(|| Link {
             latency_ms: self.rng.u64(..=self.max_latency_ms),
+            bulk_delay_ms: 0,
             last_delivery_us: [0; 3],
             cut: Cut::Drop,
             cut_until_ms: 0,

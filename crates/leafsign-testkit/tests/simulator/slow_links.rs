@@ -143,3 +143,34 @@ fn logs_no_copy_of_the_proposals_that_a_new_leader_has() {
         },
     );
 }
+
+/// Returns the leaves that the signer builds for a new key, if each result needs `delay_ms` for its link.
+fn count_built_leaves(delay_ms: u64) -> u64 {
+    let mut built_count = 0;
+    let report = run_scenario(0, create_settings(), |world| {
+        let get_count = |world: &World| world.get_signer_metrics(0).unwrap().built_leaf_count;
+        world.run_for(5000)?;
+        let first_count = get_count(world);
+        for replica in list_replicas(world) {
+            world.set_bulk_delay(NodeId::Signer(0), replica, delay_ms);
+        }
+        create_key(world, "built", "h5w2/h5w2")?;
+        world.run_for(15_000)?;
+        built_count = get_count(world) - first_count;
+        Ok(())
+    });
+    assert_eq!(report.violation, None);
+    built_count
+}
+
+/// The heartbeats no longer list a finished job, and overtake its result.
+#[test]
+#[should_panic(expected = "known issue: a job whose result is queued is issued again")]
+fn known_issue_builds_each_tree_once_behind_a_slow_bulk_channel() {
+    let [needed_count, built_count] = [500, 3000].map(count_built_leaves);
+    assert!(needed_count > 0);
+    assert!(
+        built_count <= needed_count,
+        "known issue: a job whose result is queued is issued again: {built_count} leaves were built, expected {needed_count}"
+    );
+}

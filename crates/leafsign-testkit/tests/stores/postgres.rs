@@ -1,11 +1,17 @@
 //! The PostgreSQL store, on a real server.
 
+use std::net::SocketAddr;
+use std::time::Duration;
+
 use leafsign_store::ObjectName;
 use leafsign_testkit::cluster::wait_until;
 use leafsign_testkit::firewall::Firewall;
+use leafsign_testkit::mock_server::{ANY_LOOPBACK_PORT, MockServer};
 use leafsign_testkit::pgbouncer::PgBouncer;
 use leafsign_testkit::postgres::{PASSWORD, PostgresServer};
 use leafsign_testkit::self_signed::SelfSigned;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::{HEAD, assert_conflict, assert_read_error, contract, open_store, write_object};
 
@@ -32,6 +38,44 @@ async fn head_writes_use_one_connection_and_do_not_grow_the_table() {
     }
     assert_eq!(firewall.server.get_connection_count(), 1);
     assert_eq!(server.run_sql("store", &["SELECT pg_relation_size('leafsign_objects')"]), "8192");
+}
+
+/// Forwards the bytes to `target` at up to 100 kB/s, and its responses at once.
+fn start_slow_proxy(target: SocketAddr) -> MockServer {
+    MockServer::serve_tcp(ANY_LOOPBACK_PORT, move |mut client| async move {
+        let mut server = TcpStream::connect(target).await?;
+        let ((mut requests, mut to_client), (mut responses, mut to_server)) =
+            (client.split(), server.split());
+        let forward_requests = async {
+            let mut buffer = [0; 2000];
+            while let len @ 1.. = requests.read(&mut buffer).await? {
+                to_server.write_all(&buffer[..len]).await?;
+                tokio::time::sleep(Duration::from_micros(10 * len as u64)).await;
+            }
+            Ok(0)
+        };
+        tokio::select! {
+            result = forward_requests => result,
+            result = tokio::io::copy(&mut responses, &mut to_client) => result,
+        }
+    })
+}
+
+/// The record of 20,000 keys has about this length.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the write of a long record times out although it advances")]
+async fn known_issue_writes_a_long_record_over_a_slow_link() {
+    let server = PostgresServer::start();
+    let proxy = start_slow_proxy(server.address);
+    let url = server.create_store("store");
+    let store = open_store(&url.replace(&server.address.to_string(), &proxy.address.to_string()));
+    let short = crate::write_record(&store, "short", None).await;
+    let result =
+        store.write(ObjectName::Record, vec![7; 900_000].into(), Some(&short.version)).await;
+    if let Err(error) = result {
+        assert!(error.to_string().contains("timed out"), "{error}");
+        panic!("known issue: the write of a long record times out although it advances: {error}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,9 +1,10 @@
 """Uses the approvers' page in Chromium, as two approvers would.
 
-Usage: approvers_page.py ENDPOINT CERTIFICATE_HASH FIRST_TOKEN SECOND_TOKEN
+Usage: approvers_page.py ENDPOINT CERTIFICATE_HASH FIRST_TOKEN SECOND_TOKEN [--choose-files-twice]
 
 The cluster has the pending approvals that approvers_page.rs creates. With LEAFSIGN_SCREENSHOTS set to a
-directory, it saves a screenshot of each step there.
+directory, it saves a screenshot of each step there. With --choose-files-twice, it only prints a review
+after a second choice of files, in which one file is altered.
 """
 
 import os
@@ -85,6 +86,18 @@ def check_first_approver(page: Page, token: str) -> None:
     expect(page.locator("#vote-result")).to_have_text("The request is rejected.")
 
 
+def choose_files_twice(page: Page, token: str) -> str:
+    """Returns the text of the review."""
+    log_in(page, token)
+    review_release(page)
+    for second_content, expected in [(b"image 1", "match 2 of 12"), (b"altered", "NOT in this request")]:
+        contents = {"first.bin": b"image 0", "second.bin": second_content}
+        files = [FilePayload(name=name, mimeType="text/plain", buffer=content) for name, content in contents.items()]
+        page.locator("dialog input").set_input_files(files)
+        expect(page.locator("dialog")).to_contain_text(expected)
+    return page.locator("dialog").inner_text()
+
+
 def check_second_approver(page: Page, token: str) -> None:
     log_in(page, token)
     review_release(page)
@@ -131,7 +144,7 @@ def check_policy(page: Page) -> None:
 
 
 def main() -> None:
-    endpoint, certificate_hash, first_token, second_token = sys.argv[1:]
+    endpoint, certificate_hash, first_token, second_token, *options = sys.argv[1:]
     chromium_path = shutil.which("chromium")
     assert chromium_path, "the test needs chromium on the PATH; see docs/internals/testing.md"
     expect.set_options(timeout=TIMEOUT_MS)
@@ -139,6 +152,9 @@ def main() -> None:
     with sync_playwright() as playwright:
         flags = [*CHROMIUM_FLAGS, f"--ignore-certificate-errors-spki-list={certificate_hash}"]
         browser = playwright.chromium.launch(executable_path=chromium_path, args=flags)
+        if options == ["--choose-files-twice"]:
+            print(choose_files_twice(open_page(browser, endpoint, errors), first_token))
+            return
         check_first_approver(open_page(browser, endpoint, errors), first_token)
         page = open_page(browser, endpoint, errors)
         check_second_approver(page, second_token)

@@ -104,6 +104,26 @@ impl LeafReviews {
 mod tests {
     use super::*;
 
+    /// A review's 1 MiB takes over 4 s at 250 kB/s.
+    #[test]
+    #[should_panic(expected = "known issue: unanswered fetches of leaf hashes have no bound")]
+    fn known_issue_asks_for_no_more_slices_while_the_replies_are_on_a_slow_link() {
+        let (mut reviews, mut request_count) = (LeafReviews::default(), 0);
+        for second in 2..6 {
+            let (now, tree_index) = (Duration::from_secs(second), second as u32);
+            let slice = SliceId { key_index: KeyIndex(0), tree_index, slice_index: 0 };
+            if reviews.start_review(now, 1).is_some() {
+                let review = (vec![slice], Some((KeyIndex(0), tree_index + 1)));
+                request_count += reviews.finish_review(now, review, &[Slot(1)]).len();
+            }
+        }
+        assert!(request_count > 0);
+        assert_eq!(
+            request_count, 1,
+            "known issue: unanswered fetches of leaf hashes have no bound"
+        );
+    }
+
     #[test]
     fn asks_each_peer_soon_and_then_rarely() {
         let slice = SliceId { key_index: KeyIndex(0), tree_index: 1, slice_index: 0 };
