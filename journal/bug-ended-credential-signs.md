@@ -4,7 +4,7 @@
 
 | how it showed | cause | fix | test |
 |---|---|---|---|
-| A late copy of a cached login revived its revoked token, after its rule was deleted and created again. | A cached login has no recorded outcome, and the deletion removed the token with its revocation. | The state keeps the highest start time of each rule's cached logins. A login that matches a deleted rule, and starts by that time, gets 503. | `copy_of_a_cached_login_revives_no_token_under_another_rule` |
+| A late copy of a cached login revived its revoked token, after its rule was deleted and created again. | A cached login has no recorded outcome, and the deletion removed the token with its revocation. | The state keeps the highest start time of each rule's cached logins. At a deletion it also keeps the IDs of the rule's tokens. A login with one of those that starts by that time gets 503. | `copy_of_a_cached_login_revives_no_token_under_another_rule` |
 | An admin's `token revoke` with the wrong team succeeded, and the evicted login went on signing. | Its tombstone applied only to the named team. | An admin's tombstone applies to every team. | `admin_s_revocation_ends_an_evicted_login_of_any_team_and_a_maintainer_s_does_not` |
 | A removed admin logged in right after `recover --replace-admin-tokens`. | The restore revoked the tokens, but left the rules of the team `admin`. | It disables those rules. Repeating a rule's creation enables it, which needs no approval. | `restore_that_replaces_the_admin_tokens_disables_the_admins_rules_until_they_are_repeated` |
 | A static token passed `--require-claim KEY:person=...`. | The check read the claims of the audit record, which name each token's owner. | Only a token from a login has claims. | `static_token_of_a_person_passes_no_required_claim` |
@@ -12,9 +12,10 @@
 | A signer that resumed from a snapshot of two hours accepted a withdrawn key of an OIDC issuer. | Its cache aged by the monotonic clock. | Each [sign of a resumption](bug-resumed-signer-repeats-call.md) ends the cached keys. | `ignores_keys_that_were_cached_before_a_discontinuity` |
 
 **Options for the cached login.** A hash per login would put 2 million entries into each checkpoint at one login per signature. The time of the deletion is no bound, since a start time can be two minutes ahead, or rounded down by 8 s. A bound per team would also stop the jobs of its other rules.
+The first version had only the bound per rule. A model-made test showed that it failed new logins: they share a start time for 0.1 s, or for 8 s on a ledger that was ever restored, and a client keeps that time for all its attempts.
 
 **A wrong guess.** The claim `person` seemed to need a new field in each token, because a token that an admin creates inherits that admin's login. But only tokens of the team `admin` inherit it, and that team has no required claims.
 
-**Cost.** All but the last fix change the state, and hold from cluster version 6 on. A restore of older data does not disable the rules. After a rule's deletion, matching logins that started no later than its last cached one get 503. A signer that has lost all its links fetches the issuers' keys again.
+**Cost.** All but the last fix change the state, and hold from cluster version 6 on. A restore of older data does not disable the rules. If the cache has evicted a login of the last four minutes, the IDs are incomplete. Every matching login that started no later than the deleted rule's last cached one then gets 503. A signer that has lost all its links fetches the issuers' keys again.
 
 **What remains.** The token of `cluster bootstrap` still outlives the operator's certificate.

@@ -2,8 +2,10 @@
 //!
 //! A cached login has no recorded outcome, so its copy is decided again (I11). The deletion of its
 //! rule removes its token and its revocation, and another rule may then match. So the state keeps
-//! the highest start time of each rule's cached logins, also for a while after the rule's deletion.
+//! the highest start time of each rule's cached logins, and for a while after the rule's deletion
+//! also the IDs of its tokens.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use leafsign_protocol::login::{Login, LoginRule};
@@ -17,10 +19,21 @@ use crate::state::{ADMIN_TEAM_ID, LedgerState};
 pub struct LoginGuards {
     /// By the name of a rule, the highest start time of the logins that it has cached.
     start_times: RedBlackTreeMapSync<String, u64>,
-    /// The deleted rules, each with that time, as long as such a login's copy may not have expired.
-    deleted_rules: Arc<Vec<(LoginRule, u64)>>,
+    /// The latest creation time of an evicted login.
+    evicted_login_time_ms: u64,
+    /// As long as the copy of one of their logins may not have expired.
+    deleted_rules: Vec<Arc<DeletedRule>>,
     /// The rules of the team `admin` that a restore has disabled.
     disabled_names: RedBlackTreeSetSync<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct DeletedRule {
+    rule: LoginRule,
+    /// The highest start time of the logins that it has cached.
+    start_time_ms: u64,
+    /// Of its tokens. `None` if the cache has evicted a login whose copy may not have expired.
+    credential_ids: Option<BTreeSet<u64>>,
 }
 
 impl LoginGuards {
@@ -31,8 +44,13 @@ impl LoginGuards {
 
     /// Returns whether a deleted rule may have cached `login`.
     pub fn may_have_deleted(&self, login: &Login, operation_id: u128) -> bool {
-        let mut rules = self.deleted_rules.iter();
-        rules.any(|(rule, time_ms)| starts_by(operation_id, *time_ms) && rule.matches(login))
+        self.deleted_rules.iter().any(|deleted| {
+            let has_token =
+                |ids: &BTreeSet<u64>| ids.contains(&login.token_hash.to_credential_id());
+            starts_by(operation_id, deleted.start_time_ms)
+                && deleted.credential_ids.as_ref().is_none_or(has_token)
+                && deleted.rule.matches(login)
+        })
     }
 
     pub fn is_disabled(&self, name: &str) -> bool {
@@ -45,28 +63,47 @@ impl LoginGuards {
 }
 
 impl LedgerState {
+    /// Call it after the cache has taken the login.
     pub(in crate::state) fn record_cached_login(&mut self, rule_name: &str, operation_id: u128) {
-        let guards = &mut self.tokens.guards;
-        if let Some(time_ms) = get_start_time_ms(operation_id)
-            && self.header.has_version_6()
-            && !guards.may_have_cached(rule_name, operation_id)
-        {
+        let Some(time_ms) = get_start_time_ms(operation_id).filter(|_| self.header.has_version_6())
+        else {
+            return;
+        };
+        let tokens = &self.tokens;
+        let sequence = tokens.login_cache.get_first_sequence().checked_sub(1);
+        let evicted = sequence.and_then(|it| tokens.get(tokens.cached_hashes.get(&it)?));
+        let evicted_time_ms = evicted.map_or(0, |token| token.created_at_ms);
+        let (guards, now_ms) = (&mut self.tokens.guards, self.call_clock.get_time_ms());
+        guards.evicted_login_time_ms = guards.evicted_login_time_ms.max(evicted_time_ms);
+        guards.deleted_rules.retain(|it| now_ms <= it.start_time_ms + OPERATION_LIFETIME_MS);
+        if !guards.may_have_cached(rule_name, operation_id) {
             guards.start_times.insert_mut(rule_name.into(), time_ms);
         }
     }
 
+    /// Call it before the rule's tokens are removed.
     pub(in crate::state) fn remove_login_rule(&mut self, name: &str) {
-        let (guards, now_ms) = (&mut self.tokens.guards, self.call_clock.get_time_ms());
-        if let (Some(rule), Some(&time_ms)) =
-            (self.login_rules.get(name), guards.start_times.get(name))
-        {
-            let deleted_rules = Arc::make_mut(&mut guards.deleted_rules);
-            deleted_rules.push((rule.clone(), time_ms));
-            deleted_rules.retain(|(_, time_ms)| now_ms <= time_ms + OPERATION_LIFETIME_MS);
-            guards.start_times.remove_mut(name);
-        }
+        let deleted_rule = self.create_deleted_rule(name);
+        let guards = &mut self.tokens.guards;
+        guards.deleted_rules.extend(deleted_rule.map(Arc::new));
+        guards.start_times.remove_mut(name);
         guards.enable_rule(name);
         self.login_rules.remove_mut(name);
+    }
+
+    fn create_deleted_rule(&self, name: &str) -> Option<DeletedRule> {
+        let (rule, guards) = (self.login_rules.get(name)?, &self.tokens.guards);
+        let start_time_ms = *guards.start_times.get(name)?;
+        let tokens = self.tokens.list_with_revoked(self.teams.find_team(&rule.team).ok()?, None);
+        let tokens =
+            tokens.filter(|(_, token)| token.login.as_ref().is_some_and(|it| it.rule_name == name));
+        // A start time can be one lifetime ahead of the login's creation.
+        let has_every_token =
+            self.get_expiry_time_ms().saturating_sub(guards.evicted_login_time_ms)
+                > 2 * OPERATION_LIFETIME_MS;
+        let credential_ids =
+            has_every_token.then(|| tokens.map(|(_, token)| token.credential_id).collect());
+        Some(DeletedRule { rule: rule.clone(), start_time_ms, credential_ids })
     }
 
     /// Call it when a restore replaces the admin tokens. The lost history may have deleted these rules.

@@ -108,8 +108,37 @@ fn copy_of_a_cached_login_revives_no_token_under_another_rule() {
     harness.add_rule("other", "camera", None, &[("repository", "acme/camera"), ("ref", "main")]);
     assert_eq!(harness.send_call(&login), Err(Refusal::OperationExpired));
     assert_eq!(harness.sign(LOGIN_TOKEN, 1), Err(Refusal::Unauthenticated));
+    assert!(harness.log_in_job(9).is_ok(), "another login with the same start time is refused");
+}
+
+#[test]
+fn copy_of_a_removed_cached_login_revives_no_token_under_another_rule() {
+    let mut harness = Harness::with_current_version();
+    let login = harness.send_cached_login();
+    (3..30).for_each(|number| _ = harness.log_in_job(number).unwrap());
+    (1..3).for_each(|count| harness.remove_evicted_logins(count, 0));
+    harness.forget_recent_changes();
+    harness.run_admin(ADMIN_TOKEN, AdminRequest::DeleteLoginRule { name: "rule".into() }).unwrap();
+    harness.add_rule("other", "camera", None, &[("repository", "acme/camera")]);
+    assert_eq!(harness.send_call(&login), Err(Refusal::OperationExpired));
     harness.advance_time(100);
-    assert!(harness.log_in_job(9).is_ok());
+    assert!(harness.log_in_job(30).is_ok());
+}
+
+#[test]
+fn refusals_of_logins_beyond_their_budget_add_no_state_and_stop_no_valid_login() {
+    let mut harness = Harness::with_current_version();
+    let send_refused_login = |harness: &mut Harness| {
+        let login = Login { audiences: Vec::new(), ..create_login(LOGIN_TOKEN, u64::MAX) };
+        harness.send_call(&harness.start_call(TokenHash::default(), AdminRequest::LogIn(login)))
+    };
+    for _ in 0..5000 {
+        assert!(matches!(send_refused_login(&mut harness), Err(Refusal::Forbidden(_))));
+    }
+    let operations = leafsign_protocol::encode(&harness.applied.state.operations);
+    assert_eq!(send_refused_login(&mut harness), Err(Refusal::OperationExpired));
+    assert_eq!(leafsign_protocol::encode(&harness.applied.state.operations), operations);
+    assert_eq!(harness.send_call(&harness.start_login()), Ok(()));
 }
 
 #[test]
