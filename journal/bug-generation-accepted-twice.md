@@ -41,3 +41,5 @@ A model-made review found this before the release. A replica keeps one mark for 
 A restore is now refused while any replica reports a mark of a later generation, as in release 0.5.0. Keeping one mark for each generation would need no step of the operator, but would change the peers' status message.
 
 Tests: `mark_of_an_abandoned_generation_hides_no_rollback_from_a_restore_of_older_data`, `mark_of_an_abandoned_generation_hides_no_rollback_that_only_the_peers_have_seen`
+
+The same review found that release 0.5.0 dropped the abandoned number from the store records, when it restored an older backup on them. Such a record now has a version that it refuses.

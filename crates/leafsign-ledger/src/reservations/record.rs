@@ -21,6 +21,9 @@ use super::lineage::Format2Fields;
 use super::membership::{MembershipRevision, StoreMembership, list_member_urls, list_store_ids};
 use super::recorded_keys::{RecordedKey, RecordedKeys};
 
+/// The number that format 3 is stored with if it has an abandoned generation. Release 0.5.0 refuses such a
+/// record, since it would drop that field (G5).
+const ABANDONMENT_FORMAT: u8 = 4;
 const HEADER_BYTES: usize = 640;
 
 /// Returns the slots that have a store in `head_urls`.
@@ -258,7 +261,9 @@ impl StoreRecord {
     }
 
     pub(super) fn encode(&self, key: &hmac::Key) -> Bytes {
-        let mut bytes = start_object(self.format.get_number(), &encode(self));
+        let has_abandonment = self.format == RecordFormat::V3 && self.abandoned_generation > 0;
+        let number = if has_abandonment { ABANDONMENT_FORMAT } else { self.format.get_number() };
+        let mut bytes = start_object(number, &encode(self));
         assert!(bytes.len() <= HEADER_BYTES - TAG_BYTES, "a header has {} bytes", bytes.len());
         bytes.resize(HEADER_BYTES - TAG_BYTES, 0);
         append_tag(&mut bytes, key);
@@ -281,7 +286,7 @@ impl StoreRecord {
                 ))
             }
         });
-        if self.format == RecordFormat::V3 && self.abandoned_generation > 0 {
+        if has_abandonment {
             bytes.extend_from_slice(&encode(&self.abandoned_generation));
         }
         append_tag(&mut bytes, key);
@@ -295,7 +300,7 @@ impl StoreRecord {
         match split_version(header)? {
             (1, fields) => Ok(old_formats::decode_format_1(decode(fields)?, body)?),
             (2, fields) => Ok(old_formats::decode_format_2(decode(fields)?, body)?),
-            (3, fields) => {
+            (3 | ABANDONMENT_FORMAT, fields) => {
                 let (first_fields, Appended(abandoned_generation)) = decode(body)?;
                 let (keys, nonce, membership, resumed_epoch, head_urls, lost_mark, replicas_epoch) =
                     first_fields;

@@ -132,9 +132,20 @@ fn refuses_another_key_another_name_and_a_later_format() {
         append_tag(&mut bytes, &key);
         bytes
     };
-    let [head, record] = [HEAD.encode(&key), create_record().encode(&key)].map(raise_version);
+    let record = StoreRecord { abandoned_generation: 1, ..create_record() };
+    let [head, record] = [HEAD.encode(&key), record.encode(&key)].map(raise_version);
     assert_eq!(Head::decode(&head, &key), Err(FormatError::UnsupportedVersion(130)));
-    assert_eq!(StoreRecord::decode(&record, &key), Err(FormatError::UnsupportedVersion(4)));
+    assert_eq!(StoreRecord::decode(&record, &key), Err(FormatError::UnsupportedVersion(5)));
+}
+
+#[test]
+fn only_a_record_with_an_abandoned_generation_has_a_format_that_release_0_5_refuses() {
+    for (abandoned_generation, expected_format) in [(0, 3), (1, 4)] {
+        let (key, record) = (create_key(), StoreRecord { abandoned_generation, ..create_record() });
+        let bytes = record.encode(&key);
+        assert_eq!(bytes[b"leafsign".len()], expected_format);
+        assert_eq!(StoreRecord::decode(&bytes, &key), Ok(record));
+    }
 }
 
 #[test]
