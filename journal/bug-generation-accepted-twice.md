@@ -43,3 +43,4 @@ A restore is now refused while any replica reports a mark of a later generation,
 Tests: `mark_of_an_abandoned_generation_hides_no_rollback_from_a_restore_of_older_data`, `mark_of_an_abandoned_generation_hides_no_rollback_that_only_the_peers_have_seen`
 
 The same review found that release 0.5.0 dropped the abandoned number from the store records, when it restored an older backup on them. Such a record now has a version that it refuses.
+Moving a signer's mark aside can remove the last evidence of the generation, and the restore then recorded no number. `--abandon-generation N` names it (`abandons_a_named_generation_that_nothing_shows`).

@@ -245,6 +245,7 @@ pub struct RestoreRequest {
     /// Goes ahead although the heads still change.
     pub take_over: bool,
     /// With [`StoresAssertion::Lost`], the generation to start. The operator asserts that it is new.
+    /// With [`StoresAssertion::Intact`] and `take_over`, a later generation to abandon, or 0.
     pub generation: Appended<u8>,
     /// Replaces all admin tokens.
     pub new_admin_token_hash: Option<TokenHash>,

@@ -228,6 +228,27 @@ fn mark_of_an_abandoned_generation_hides_no_rollback_that_only_the_peers_have_se
     });
 }
 
+#[test]
+fn abandons_a_named_generation_that_nothing_shows() {
+    assert_passes(&create_settings(), |world| {
+        keep_signing(world, 500)?;
+        kill(world, world.list_nodes(), 5000);
+        world.run_for(5000)?;
+        wait_for_seal(world)?;
+        let create_request =
+            |number| RestoreRequest { generation: Appended(number), ..create_take_over_request() };
+        let request = OperatorRequest::PlanRestore(create_request(u8::MAX));
+        assert_refused(world.call_coordinator(request)?.1, "--abandon-generation must be");
+        let plan = world.recover_restored(create_request(1))?.expect("the stores are intact");
+        assert_eq!(plan.epoch.get_generation(), 0);
+        world.run_for(UNSEAL_NOTICE_MS)?;
+        keep_signing(world, 500)?;
+        replace_disks(world, 0, 0)?;
+        assert_generation_1_is_used(world, "an earlier restore")?;
+        restore_on_intact_stores(world).map(drop)
+    });
+}
+
 /// Such data ignores the marks of generation 1, so it could not detect a rollback of these stores.
 #[test]
 fn refuses_a_restore_on_the_stores_of_a_generation_that_the_data_has_abandoned() {

@@ -68,7 +68,12 @@ pub fn verify_continued_generation(
     generation: u8,
 ) -> Result<u8, RecoveryError> {
     let (own, other) = (find_own_generation(input), find_other_generation(input));
-    let abandoned = find_abandoned_generation(input);
+    let is_asserted = request.take_over && request.stores == StoresAssertion::Intact;
+    let named = if is_asserted { request.generation.0 } else { 0 };
+    if named > MAX_GENERATION || (1..=generation).contains(&named) {
+        return Err(RecoveryError::InvalidAbandonment { named, generation });
+    }
+    let abandoned = find_abandoned_generation(input).max(named);
     let ShownGeneration { generation: shown, source_name, .. } = own.max(other);
     let is_replaced = other.generation > generation.max(abandoned);
     if (own.generation <= generation && !is_replaced) || is_mutant!(RestoresOnEarlierGeneration) {
@@ -78,8 +83,8 @@ pub fn verify_continued_generation(
         return Err(RecoveryError::LaterGeneration { shown, source_name });
     }
     // Whoever started that generation took these stores for lost or rolled back.
-    match request.take_over && request.stores == StoresAssertion::Intact {
-        true => Ok(shown),
+    match is_asserted {
+        true => Ok(shown.max(abandoned)),
         false => Err(RecoveryError::ReplacedGeneration { generation, shown, source_name }),
     }
 }

@@ -106,8 +106,9 @@ pub enum RecoveryError {
     ReplacedGeneration { generation: u8, shown: u8, source_name: &'static str },
     #[error(
         "a replica has seen a mark of generation {shown}, which can hide another node's proof that the stores of \
-         generation {generation} were rolled back. Stop each signer that has served generation {shown}, and move \
-         `signer.state` out of its data directory. Start every signer, restart every replica, and repeat this command"
+         generation {generation} were rolled back. Stop every node, and move `signer.state` out of the data \
+         directory of each signer that has served generation {shown}. Start every node, and repeat this command with \
+         --stores-intact --take-over --abandon-generation {shown}, which records that number as used"
     )]
     LaterMark { generation: u8, shown: u8 },
     #[error(
@@ -115,6 +116,10 @@ pub enum RecoveryError {
          `reservation_stores`, or restore a backup of generation {0}, or run {STORES_LOST}"
     )]
     AbandonedGeneration(u8),
+    #[error(
+        "--abandon-generation must be above the stores' generation {generation}, and at most {MAX_GENERATION}; it is {named}"
+    )]
+    InvalidAbandonment { named: u8, generation: u8 },
     #[error("--stores-lost needs --generation N, from 1 to {MAX_GENERATION}; it is {0}")]
     InvalidGeneration(u8),
     #[error(

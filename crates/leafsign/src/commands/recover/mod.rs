@@ -55,6 +55,9 @@ pub struct Args {
     /// --generation, and gives up every leaf of the earlier ones
     #[arg(long, group = "stores")]
     stores_lost: bool,
+    /// Record this later generation as used and abandoned, even if no node shows it any more.
+    #[arg(long, value_name = "N", requires_all = ["stores_intact", "take_over"], conflicts_with_all = ["stores_lost", "nothing_lost"])]
+    abandon_generation: Option<u8>,
     /// The generation that --stores-lost starts: 1 for the first such recovery, then 2, and so on.
     /// Asserts that no recovery of this cluster has used the number; a number that is too high is safe
     #[arg(long, value_name = "N", conflicts_with = "stores_intact")]
@@ -235,7 +238,7 @@ async fn recover_restored(
             _ => StoresAssertion::Unstated,
         },
         take_over: args.take_over,
-        generation: Appended(args.generation.unwrap_or(0)),
+        generation: Appended(args.generation.or(args.abandon_generation).unwrap_or(0)),
         new_admin_token_hash: admin_token.as_deref().map(TokenHash::from_token),
         accepted_key_losses: Appended(args.accept_key_loss.clone()),
         abandoned_replicas: Appended(abandoned_replicas),
@@ -251,7 +254,8 @@ async fn recover_restored(
     check_generation_has_no_receipt(args, origin)?;
     add_keys_of_receipt(args, origin, &mut shown_plan);
     if args.take_over
-        && let Some(highest) = ClusterStatus::collect(operator).await.highest_generation
+        && let Some(highest) =
+            ClusterStatus::collect(operator).await.highest_generation.max(args.abandon_generation)
         && highest > shown_plan.epoch.get_generation()
     {
         eprintln!(

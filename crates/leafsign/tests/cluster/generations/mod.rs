@@ -319,7 +319,7 @@ fn ledger_abandons_the_generation_that_sealed_it_and_keeps_its_number() {
     });
     assert_eq!(cluster.get_cluster_status()["highest_generation"], 1);
     production.assert_failure("leafsign recover --restored --take-over --yes", 1, expected);
-    let output = production.run_shell(&format!("{RESTORED} 2>&1"));
+    let output = production.run_shell(&format!("{RESTORED} --abandon-generation 1 2>&1"));
     assert!(output.contains("this restore abandons generation 1"), "{output}");
     cluster.wait_until_ready();
     checker.sign_round(&production, 0, KEYS);
