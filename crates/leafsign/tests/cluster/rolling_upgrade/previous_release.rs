@@ -343,7 +343,12 @@ fn assert_exits_with_version_error(node: &Node) {
     assert_no_damage(node);
     assert_eq!(status.code(), Some(1));
     let log = node.read_log();
-    assert!(log.lines().last().unwrap().contains("but this build supports up to"), "{log}");
+    // A log of cluster version 6 has a manifest that the older build refuses before it reads the state.
+    let causes = [
+        "but this build supports up to",
+        "log-manifest has format version 2, but this build reads version 1",
+    ];
+    assert!(causes.iter().any(|cause| log.lines().last().unwrap().contains(cause)), "{log}");
 }
 
 fn assert_no_damage(node: &Node) {
