@@ -233,3 +233,56 @@ Each entry records one design decision: the problem, the options with their numb
 - [A backup kept bytes that the ledger had corrected](bug-backup-keeps-old-bytes.md).
 - [One damaged record lost its whole block](bug-lost-block.md).
 - [The known issues before release 0.5.0](known-issues-0.5.0.md): their fixes, and what stays open.
+
+## Bugs of release 0.5.0
+
+[Release 0.6.0](release-0.6.0.md) has the state of each one, and what its fix costs.
+
+- [An approval outlived what its approvers had seen](bug-approval-outlives-its-premises.md).
+- [`audit tail` advanced its cursor past records that nobody could read](bug-audit-tail-cursor.md).
+- [An incomplete backup hides a used generation](bug-backup-hides-generation.md).
+- [One bad block stopped a replica at every start](bug-bad-block.md).
+- [`sign-batch` signed a line that was in no version of its input](bug-batch-files-change.md).
+- [`sign-batch` fails on slow links and under low rate limits, and leaves its region](bug-batch-pipeline.md).
+- [`sign-batch` spent a key's last leaves on lines that it never wrote](bug-batch-spends-leaves-on-later-lines.md).
+- [A key that requires approvals cannot make certificates](bug-certificate-approvals.md).
+- [Six commands report a wrong outcome, or wait without need](bug-command-outcomes.md).
+- [A credential that had ended signed again](bug-ended-credential-signs.md).
+- [An election fails the requests of evicted logins](bug-evicted-login-fails-in-election.md).
+- [A replica that lacked records counted as a full copy](bug-false-full-copy.md).
+- [A generation's number was accepted although the seal named it](bug-generation-accepted-twice.md).
+- [A leader with exactly half of the stores never handed over](bug-half-of-the-stores.md).
+- [A leader that the signers ignore gets no trees, and keeps the lead](bug-ignored-leader-builds-no-trees.md).
+- [Two imports passed a check that should have refused them](bug-import-checks.md).
+- [An intact backup could not be restored, or was never finished](bug-intact-backups.md).
+- [An interrupted change blocked the commands that would repair it](bug-interrupted-change-blocks-repair.md).
+- [Each interrupted generation halved every key](bug-interrupted-generation.md).
+- [A login lacked a required claim, and logins locked admins out](bug-logins-lack-claims-and-lock-admins-out.md).
+- [The manual's commands could overwrite the key-encryption keys](bug-manual-overwrites-secret.md).
+- [A restore that lost very many keys never ended](bug-many-key-losses.md).
+- [The status was `ready` beside a signer with a missing mark](bug-missing-mark-status.md).
+- [A signer with an old clock refused valid logins](bug-old-clock-refuses-logins.md).
+- [One replica with a one-way link kept a healthy majority from being unsealed](bug-one-way-link-blocks-unseal.md).
+- [Bugs in the operator's files](bug-operator-files.md).
+- [A panic looked like the end of the audit log](bug-panic-ends-audit-search.md).
+- [A partial copy that votes is taken for one that cannot serve](bug-partial-copy-is-not-ready.md).
+- [The runbook for partial copies discarded confirmed bindings](bug-partial-copy-runbook.md).
+- [Trees built in advance stopped all signing after a restore](bug-prebuilt-trees-stop-signing.md).
+- [Commands and signers of 0.4.0 misreport what 0.5.0 has added](bug-previous-clients.md).
+- [A refill hid the loss of most store records](bug-refill-hides-lost-records.md).
+- [Requests without an approval raised a key's ceiling](bug-refused-requests-raise-ceiling.md).
+- [The repair from a backup gave a replica another history](bug-repair-mixes-histories.md).
+- [Signers and the status miscounted the replicas during a change](bug-replicas-without-votes.md).
+- [A restore puts heads in other regions](bug-restore-misplaces-heads.md).
+- [A memory snapshot resumed a recovery that had long ended](bug-resumed-recovery.md).
+- [A resumed signer repeated an answered call](bug-resumed-signer-repeats-call.md).
+- [`token rotate` revokes the old token and discards the new one](bug-rotation-loses-token.md).
+- [The runbooks prefer an old disk to a later backup](bug-runbook-ignores-later-backup.md).
+- [Four simulator seeds of release 0.5.0 had no diagnosis](bug-simulator-busy-loop.md).
+- [The status and the alerts missed expired certificates and held leaves](bug-status-hides-expiry.md).
+- [A change or a login got a status that was not its outcome](bug-status-is-not-the-outcome.md).
+- [One team filled a full ledger, and stalled the leader](bug-team-fills-full-ledger.md).
+- [A restore dropped confirmed entries that intact disks held](bug-unproven-tail.md).
+- [A replica wrote over records that it could not read](bug-unreadable-overwrite.md).
+- [A change passed through a layout in which one replica or one store decides](bug-unsafe-intermediate-layouts.md).
+- [`verify` accepted an unsigned file that quoted a certificate](bug-verify-accepts-quoted-certificate.md).

@@ -136,7 +136,7 @@ None reused a leaf or gave a wrong answer. One failed an assertion, and eight th
 
 | seeds | cause | change | test |
 |---|---|---|---|
-| 800023115 (`--member-changes`), 800027758 (`--all-layouts`) | **Product.** A generation had not filled one store, and another was then emptied. A refill checked its majority against the leader's last reads, which still showed that record. It enrolled both stores, and logged a joint membership that the previous set can never accept. No store showed as empty any more, so the operator saw no reason for a generation. | None; it is a [known issue](../docs/reference/known-issues.md#a-refill-can-hide-the-loss-of-most-stores). The enrolment should repeat the check on its own reads, before it writes. | `known_issue_refuses_a_refill_right_after_the_loss_of_most_records` |
+| 800023115 (`--member-changes`), 800027758 (`--all-layouts`) | **Product.** A generation had not filled one store, and another was then emptied. A refill checked its majority against the leader's last reads, which still showed that record. It enrolled both stores, and logged a joint membership that the previous set can never accept. No store showed as empty any more, so the operator saw no reason for a generation. | None; it is a [known issue](bug-refill-hides-lost-records.md). The enrolment should repeat the check on its own reads, before it writes. | `known_issue_refuses_a_refill_right_after_the_loss_of_most_records` |
 | 800018344, 800038925 (`--partial-copies`) | **Limit.** Both full copies were erased or rolled back while the third replica was a partial copy. In the first seed a restore kept that copy, and all three replicas ended as partial copies. In the second, the restore waited for that copy's entries. | None. The simulated operator does not know [the remedy](../docs/operating/partial-copies.md#if-no-full-copy-is-left), so such seeds still fail. | `rollback_of_the_only_full_copy_needs_a_restore` |
 | 800043908, 800053480, 800053864 (`--member-changes`) | **Limit.** The operator removed replicas down to two in a run with altered memory, as in seed 650000598. [Two replicas that disagree](../docs/internals/safety/limits.md) both stop. The last removal started within 350 ms of another one's end, or of a change of leader. Why the operator's minimum of three did not prevent it is still unknown. | None | None |
 | 800008824 (`--partial-copies`) | **Simulator.** A partial copy panicked with "entries must be applied in order". The simulated memory snapshot omitted the applier's entries that waited for a fetch, which a real snapshot holds. The resumed replica never dispatched them again. By reading, 665e609b's simulator omits them too. | The snapshot holds the blocked tasks. The code of a release build is unchanged. | `resumes_a_memory_snapshot_with_entries_that_await_a_fetch` |
