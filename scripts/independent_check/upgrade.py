@@ -70,8 +70,10 @@ def run_upgrade(cluster: Cluster, seed: int, binary: Path) -> None:
             node.command[0] = str(previous_binary)
         cluster.start_nodes(cluster.nodes)
         time.sleep(3)
-        for answer in (("--nothing-lost",), ("--restored", "--stores-intact", "--yes")):
-            cluster.run_operator_command(1, "recover", "--timeout", 5, *answer)
+        cluster.run_operator_command(1, "recover", "--timeout", 5, "--nothing-lost")
+        # From cluster version 5 on, the previous release reads the stores' records, and so can restore safely.
+        if 4 in previous_versions:
+            cluster.run_operator_command(1, "recover", "--timeout", 5, "--restored", "--stores-intact", "--yes")
         cluster.kill_nodes(cluster.nodes)
     with record_step(cluster.history, "the new build on the previous release's disks"):
         restore_disks(cluster.nodes, disks)

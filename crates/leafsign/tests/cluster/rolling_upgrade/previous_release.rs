@@ -83,12 +83,21 @@ fn upgrades_under_load_without_a_failure_and_restores_the_old_data(previous: &Re
     }
     assert_retries_unchanged(&fixture, &signatures);
 
-    // The stores now stop the old release, whatever its operator answers.
+    // The stores now stop release 0.4.0, whatever its operator answers. Release 0.5.0 reads their
+    // ceilings, so it can restore.
     fixture.cluster.set_binary(&previous.binary);
     restart_all_nodes(&fixture.cluster, |node| node.restore_data("previous"));
-    for answer in ["--nothing-lost", "--restored --stores-intact --yes"] {
+    let expect_refusal = |answer: &str| {
         let arguments = format!("recover --timeout 3 {answer}");
         expect_failure(&mut fixture.cluster.create_command(arguments.split(' ')), 1);
+    };
+    expect_refusal("--nothing-lost");
+    if previous.cluster_version == 4 {
+        expect_refusal("--restored --stores-intact --yes");
+    } else {
+        fixture.cluster.run_command(["recover", "--restored", "--yes"]);
+        fixture.cluster.wait_until_ready();
+        sign_round(&fixture, &signatures, "previous");
     }
 
     fixture.cluster.set_binary(get_current_binary());
