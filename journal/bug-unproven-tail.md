@@ -47,6 +47,8 @@ The first version waited only for the replying replica's own disk. Two existing 
 
 The simulator's check of changes took a repeated lower quota for a second application of the call. It now tracks the two apart.
 
+A model-made test of this fix found that `cluster receipt` reported a write onto the restore's receipt, but kept its outdated keys. A second file of the same restore counted only by chance. The command now replaces the file, and a generation reads every receipt of the latest restore (`replaces_only_a_receipt_of_the_same_restore`).
+
 ## Cost
 
 At a low load, a reply waits for one more `fsync`, and each replica syncs once more per entry. Under load, it waits for the rest of the running `fsync`, and for the next.

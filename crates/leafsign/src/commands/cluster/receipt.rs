@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::backup::fetch_checkpoint;
 use crate::GlobalOptions;
-use crate::files::{PUBLIC_MODE, create_file};
+use crate::files::{PUBLIC_MODE, create_file, replace_file};
 use crate::operator::{Operator, OperatorOptions};
 use crate::output::{is_standard_output, print_result};
 
@@ -36,7 +36,7 @@ pub struct Receipt {
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The file to create; by default the receipt is printed
+    /// A new file, or an earlier receipt of the same restore; by default the receipt is printed
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
     #[command(flatten)]
@@ -83,34 +83,91 @@ impl Receipt {
         }
     }
 
-    /// Adds the keys that only this receipt lists to the missing keys of a new generation's `plan`.
-    pub fn add_missing_keys(&self, plan: &mut RecoveryPlan) {
-        let kept_names = plan.losses.iter().map(|loss| &loss.name);
-        let known_names = BTreeSet::from_iter(kept_names.chain(plan.list_key_losses()));
-        let names = self.key_names.iter().filter(|name| !known_names.contains(name));
-        let names = Vec::from_iter(names.cloned());
+    /// Adds the keys that only the latest receipts in `directory` list to the missing keys of a new
+    /// generation's `plan`. One restore can have several, from different times.
+    pub fn add_missing_keys(directory: &Path, origin: Epoch, plan: &mut RecoveryPlan) {
+        let receipts = Vec::from_iter(Self::list_receipts(directory, origin).map(|(it, _)| it));
+        // After an abandoned generation, the last restore does not have the highest epoch.
+        let epochs = receipts.iter().map(|receipt| receipt.epoch);
+        let latest_epochs = [epochs.clone().max(), epochs.max_by_key(Epoch::get_time_ms)];
+        let latest = receipts.iter().filter(|it| latest_epochs.contains(&Some(it.epoch)));
+        let mut names = BTreeSet::from_iter(latest.flat_map(|it| it.key_names.iter().cloned()));
+        for name in plan.losses.iter().map(|loss| &loss.name).chain(plan.list_key_losses()) {
+            names.remove(name);
+        }
         plan.missing_keys.0.extend(names);
     }
 
-    /// Writes it durably. An existing file is accepted only if it is a receipt of the same restore.
+    /// Writes it durably. It replaces an existing file only if that is a receipt of the same restore.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
-        if Self::load(path).is_some_and(|it| (it.origin, it.epoch) == (self.origin, self.epoch)) {
-            return Ok(());
+        let text = serde_json::to_string_pretty(self)? + "\n";
+        match Self::load(path) {
+            Some(saved) if saved == *self => Ok(()),
+            Some(saved) if (saved.origin, saved.epoch) == (self.origin, self.epoch) => {
+                replace_file(path, &text, PUBLIC_MODE)
+            }
+            _ => create_file(path, &text, PUBLIC_MODE),
         }
-        create_file(path, &(serde_json::to_string_pretty(self)? + "\n"), PUBLIC_MODE)
     }
 
     /// Returns the `receipt-*.json` of the cluster `origin` in `directory` with the highest generation.
     pub fn find_latest(directory: &Path, origin: Epoch) -> Option<(Self, PathBuf)> {
-        let load_entry = |entry: std::fs::DirEntry| {
+        Self::list_receipts(directory, origin).max_by_key(|(receipt, _)| receipt.epoch)
+    }
+
+    fn list_receipts(directory: &Path, origin: Epoch) -> impl Iterator<Item = (Self, PathBuf)> {
+        let load_entry = move |entry: std::fs::DirEntry| {
             entry.file_name().to_str()?.strip_prefix("receipt-")?.strip_suffix(".json")?;
             Some((Self::load(&entry.path()).filter(|it| it.origin == origin)?, entry.path()))
         };
-        let receipts = std::fs::read_dir(directory).ok()?.flatten().filter_map(load_entry);
-        receipts.max_by_key(|(receipt, _)| receipt.epoch)
+        std::fs::read_dir(directory).into_iter().flatten().flatten().filter_map(load_entry)
     }
 
     fn load(path: &Path) -> Option<Self> {
         serde_json::from_slice(&std::fs::read(path).ok()?).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ORIGIN: Epoch = Epoch { number: 1, nonce: 0 };
+
+    fn save_receipt(
+        path: PathBuf,
+        (generation, time_ms): (u8, u64),
+        name: &str,
+    ) -> anyhow::Result<()> {
+        Receipt::new(ORIGIN, Epoch::from_generation(generation, time_ms), vec![name.into()])
+            .save(&path)
+    }
+
+    fn list_missing_keys(directory: &Path) -> Vec<String> {
+        let mut plan = RecoveryPlan::default();
+        Receipt::add_missing_keys(directory, ORIGIN, &mut plan);
+        plan.missing_keys.0
+    }
+
+    #[test]
+    fn replaces_only_a_receipt_of_the_same_restore() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("receipt-1.json");
+        save_receipt(path.clone(), (0, 10), "earlier").unwrap();
+        save_receipt(path.clone(), (0, 10), "present").unwrap();
+        save_receipt(path, (0, 20), "other").unwrap_err();
+        assert_eq!(list_missing_keys(directory.path()), ["present"]);
+    }
+
+    #[test]
+    fn names_the_keys_of_every_receipt_of_the_highest_and_of_the_last_restore() {
+        let directory = tempfile::tempdir().unwrap();
+        for (name, epoch) in
+            [("old", (0, 10)), ("abandoned", (1, 20)), ("first", (0, 30)), ("second", (0, 30))]
+        {
+            save_receipt(directory.path().join(format!("receipt-{name}.json")), epoch, name)
+                .unwrap();
+        }
+        assert_eq!(list_missing_keys(directory.path()), ["abandoned", "first", "second"]);
     }
 }

@@ -404,9 +404,8 @@ fn check_generation_has_no_receipt(args: &Args, origin: Epoch) -> anyhow::Result
 /// Without the stores, only a receipt shows the keys that the data lacks.
 fn add_keys_of_receipt(args: &Args, origin: Epoch, plan: &mut RecoveryPlan) {
     let directory = get_parent_directory(&args.operator.operator_config);
-    if let Some((receipt, _)) = Receipt::find_latest(directory, origin).filter(|_| args.stores_lost)
-    {
-        receipt.add_missing_keys(plan);
+    if args.stores_lost {
+        Receipt::add_missing_keys(directory, origin, plan);
     }
 }
 
