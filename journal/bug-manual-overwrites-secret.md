@@ -14,7 +14,7 @@ A pass over every `sh` block of the manual found the same mistake in five more p
 |---|---|---|
 | Creating the secret | It replaced the secret of an existing cluster. | It needs Vault's answer that the path is empty, and writes with `-cas=0`. |
 | Rotating with files | It created a file with only the new key, or joined two keys on one line. | The file must exist, and the key gets its own line. |
-| Importing a key | It shredded the private key although the backup had failed. | `verify-backup` must pass first. |
+| Importing a key | It shredded the private key although the backup had failed. | The cluster must have that public key, in a finished backup. A first version only ran `verify-backup`; an independent try showed that this passes on a backup without the key. |
 | Starting MinIO | It started on the root file system, without `dirsync`, if the mount failed. | `findmnt` must show that option. |
 | Signing for wolfBoot | It signed the digest of an earlier build. | The steps are joined. |
 

@@ -351,7 +351,7 @@ fn recovers_after_interrupted_recoveries_on_two_store_sets() {
 /// `Signer(1)` has a mark from 20 s after the backup, and returns after the recovery.
 #[test]
 fn mark_of_an_earlier_generation_causes_no_seal() {
-    for first_version in [4, 5] {
+    for first_version in [4, 5, 6] {
         let settings = Settings { signer_count: 2, first_version, ..create_settings() };
         assert_passes(&settings, |world| {
             world.finish_upgrade();

@@ -76,7 +76,9 @@ fn delete_head(world: &mut World, replica: NodeId) {
 /// The followers hold the joint membership, which needs one of the two lost heads.
 #[test]
 fn reports_a_seal_if_only_a_replica_without_a_head_has_the_new_membership() {
-    for (first_version, delay_ms) in (60..220).step_by(20).flat_map(|it| [(4, it), (5, it)]) {
+    for (first_version, delay_ms) in
+        (60..220).step_by(20).flat_map(|it| [(4, it), (5, it), (6, it)])
+    {
         let report = run_scenario(0, Settings { first_version, ..create_settings() }, |world| {
             let nodes = rank_replicas(world);
             delete_head(world, nodes[2]);
