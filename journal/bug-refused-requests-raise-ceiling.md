@@ -17,9 +17,8 @@ The approval is used up only when a request is bound. Until the key has a lease,
 
 ## Fix
 
-For a key that requires approvals, all waiting requests of a team for one message count as one, also against the key's rate. The same run then reserved 3 leaves.
+A team's requests for one message now count as waiting only as often as its approvals still allow that message. That costs one search of the approvals per deferred request.
 
-A limit by the team's count of unused approved messages would still let one message stand for all the others. An exact count per message would need another search of the approvals for each waiting request.
-The cost is that an approval which lists one message many times gets its leaves over several writes of the record.
+The first fix counted waiting requests by message instead of by request ID. A model-made test showed two faults in it. An approval that listed one message 500 times took 33 s instead of 1.3 s, one write of the record after another. And 500 approved messages under one request ID reserved 223 leaves.
 
-The test is `requests_without_an_approval_raise_no_ceiling`.
+The tests are `requests_without_an_approval_raise_no_ceiling` and `approved_messages_under_one_request_id_raise_no_ceiling`.

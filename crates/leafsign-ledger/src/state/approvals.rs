@@ -101,21 +101,21 @@ impl Approval {
         self.rejected_by = Some(format!("ledger (the approval is void: {cause})"));
     }
 
-    /// Returns the lowest index of an unsigned one of its `messages` that has `digest`.
-    fn find_unused_index(
+    /// Returns the indexes of its unsigned `messages` that have `digest`, in order.
+    fn list_unused_indexes(
         &self,
         messages: &[(MessageDigest, String)],
         digest: &MessageDigest,
-    ) -> Option<usize> {
-        let get_digest = |index: &u32| &messages[*index as usize].0;
+    ) -> impl Iterator<Item = usize> {
+        let get_digest = move |index: &u32| &messages[*index as usize].0;
         let indexes = self.sorted_indexes.get_or_init(|| {
             let mut indexes = Vec::from_iter(0..messages.len() as u32);
             indexes.sort_by_key(|index| get_digest(index));
             indexes.into()
         });
         let start = indexes.partition_point(|index| get_digest(index) < digest);
-        let matches = indexes[start..].iter().take_while(|index| get_digest(index) == digest);
-        matches.map(|index| *index as usize).find(|index| !self.used_flags[*index])
+        let matches = indexes[start..].iter().take_while(move |index| get_digest(index) == digest);
+        matches.map(|index| *index as usize).filter(|index| !self.used_flags[*index])
     }
 
     fn list_voter_ids(&self) -> impl Iterator<Item = u64> {
@@ -179,11 +179,29 @@ impl Approvals {
                 return None;
             };
             (*key_index == item.key_index).then_some(())?;
-            let index = approval.find_unused_index(messages, &item.message_digest)?;
+            let index = approval.list_unused_indexes(messages, &item.message_digest).next()?;
             approval.satisfies(quorum, now).then_some(())?;
             Some((approval.sequence, MessageIndex(approval.request.id, index)))
         });
         matches.min_by_key(|(sequence, _)| *sequence).map(|(_, index)| index)
+    }
+
+    /// Returns how many more bindings the approvals allow for the message of `item`.
+    pub(super) fn count_messages(
+        &self,
+        item: &SignItem,
+        quorum: Quorum,
+        now: ApprovalTime,
+    ) -> usize {
+        let counts = self.list_for_team(item.team_id).filter_map(|approval| {
+            let Subject::Messages { key_index, messages } = &approval.request.subject else {
+                return None;
+            };
+            (*key_index == item.key_index).then_some(())?;
+            let count = approval.list_unused_indexes(messages, &item.message_digest).count();
+            (count > 0 && approval.satisfies(quorum, now)).then_some(count)
+        });
+        counts.sum()
     }
 
     /// Returns the ended approvals that `request` displaces, or refuses if the open ones leave no room.

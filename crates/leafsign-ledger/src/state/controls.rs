@@ -96,6 +96,12 @@ impl LedgerState {
         }
     }
 
+    /// Returns how often the message of `item` may still be bound, if its key requires approvals.
+    pub fn count_approved_copies(&self, item: &SignItem) -> Option<usize> {
+        let quorum = self.get_key(item.key_index).find_quorum()?;
+        Some(self.controls.approvals.count_messages(item, quorum, self.get_approval_time()))
+    }
+
     /// Marks the approved message as signed.
     #[inline]
     pub(super) fn use_permit(&mut self, permit: Permit) {

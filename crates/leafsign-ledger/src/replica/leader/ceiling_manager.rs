@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use leafsign_protocol::{SlotSet, TeamId};
+use leafsign_protocol::{MessageDigest, SlotSet, TeamId};
 
 use super::Context;
 use super::certification::Certification;
@@ -17,7 +17,9 @@ use crate::migration::unfinished_move::{find_successor_urls, is_between_sets};
 use crate::reservations::{
     RecordFormat, RecordSet, RecordWrite, RecordedKey, StoreChange, StorePlacement, StoreRecord,
 };
-use crate::state::{Answer, CeilingId, Decision, Key, KeyIndex, LedgerState, Origin, SectorState};
+use crate::state::{
+    Answer, CeilingId, Decision, Key, KeyIndex, LedgerState, Origin, SectorState, SignItem,
+};
 use crate::work::AppliedSummary;
 
 /// A restore skips the reserve, which is between these fractions of a key's capacity.
@@ -45,8 +47,10 @@ pub(super) struct CeilingManager {
     ceiling_ids: Vec<CeilingId>,
     /// The keys that have been used since the latest write began.
     active_keys: BTreeSet<KeyIndex>,
-    /// The hashed IDs of the requests that found no leaf, or their hashed messages if those need approvals.
+    /// The hashed IDs of the requests that found no leaf.
     waiting_ids: BTreeMap<KeyIndex, BTreeMap<TeamId, BTreeSet<u64>>>,
+    /// The same IDs by message, for the keys that require approvals. Some may have stopped waiting.
+    waiting_messages: BTreeMap<(KeyIndex, TeamId, MessageDigest), BTreeSet<u64>>,
     /// Leaves that the leases of sessions with a `min_lease_len` lack.
     requested_counts: BTreeMap<KeyIndex, u64>,
     /// They wait for the next write.
@@ -93,6 +97,7 @@ impl CeilingManager {
             ceiling_ids: Vec::new(),
             active_keys: BTreeSet::new(),
             waiting_ids: BTreeMap::new(),
+            waiting_messages: BTreeMap::new(),
             requested_counts: BTreeMap::new(),
             answers: Vec::new(),
         }
@@ -110,6 +115,21 @@ impl CeilingManager {
         let waiting_count: usize = teams.values().map(BTreeSet::len).sum();
         let ids = teams.entry(team_id).or_default();
         if (waiting_count as u64) < max_count {
+            ids.insert(id);
+        }
+        ids.contains(&id)
+    }
+
+    /// Returns whether the request is among the `max_count` that may wait with its message.
+    pub fn add_waiting_message(&mut self, item: &SignItem, id: u64, max_count: usize) -> bool {
+        let SignItem { key_index, team_id, message_digest, .. } = *item;
+        let ids = self.waiting_messages.entry((key_index, team_id, message_digest)).or_default();
+        if ids.len() >= max_count && !ids.contains(&id) {
+            let waiting_ids =
+                self.waiting_ids.get(&key_index).and_then(|teams| teams.get(&team_id));
+            ids.retain(|id| waiting_ids.is_some_and(|waiting_ids| waiting_ids.contains(id)));
+        }
+        if ids.len() < max_count {
             ids.insert(id);
         }
         ids.contains(&id)
@@ -345,6 +365,7 @@ impl CeilingManager {
         }));
         waiting_ids.clear();
         requested_counts.clear();
+        self.waiting_messages.clear();
         ceilings
     }
 

@@ -264,11 +264,6 @@ impl Leader {
                 return Err(Verdict::Defer { awaits_tree: false });
             }
         }
-        // An approved message signs once, so its requests wait for one leaf at a time (S2).
-        let id = match key.find_quorum() {
-            Some(_) => self.id_hasher.hash_one(item.message_digest),
-            None => id,
-        };
         let Some(leaf) = self.leases.find_leased_leaf(
             &mut self.entry,
             &mut self.ceilings,
@@ -293,6 +288,12 @@ impl Leader {
             key.leaves.get_paced_end(self.entry.get_state().header.clock.elapsed_us)
                 - key.leaves.frontier;
         let is_paced = allowed_count < key.leaves.get_sector_end() - key.leaves.frontier;
+        // Further requests for the message will be refused, so they must not raise the ceiling (S2).
+        if let Some(max_count) = self.entry.get_state().count_approved_copies(item)
+            && !self.ceilings.add_waiting_message(item, id, max_count.max(1))
+        {
+            return Verdict::Defer { awaits_tree: key.is_frontier_unbuilt() };
+        }
         match self.ceilings.add_waiting(item.key_index, item.team_id, id, allowed_count) {
             false if is_paced => Verdict::Refuse(Box::new(Refusal::KeyRateExceeded {
                 max_rate: key.leaves.pacing.rate,
