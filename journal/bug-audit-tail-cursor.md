@@ -20,6 +20,8 @@ A caller that waits for the command's exit before it reads the pipe now waits fo
 
 A record that a reader has read but not processed is still lost with that reader. A pipe carries no acknowledgement.
 
+A model-made test of this fix found the third case again with a Unix socket as the output. That is still open: counting the unread bytes of a socket needs an `ioctl` that `rustix` has no safe function for.
+
 ## Tests
 
 `stream_ends_a_partial_line_before_it_repeats_that_record`, `stream_saves_no_cursor_for_a_renamed_or_deleted_file`, `stream_saves_no_cursor_for_records_that_are_still_in_a_pipe`

@@ -1,5 +1,9 @@
 //! `audit tail`, and exports that continue one another.
 
+use std::io::Read;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+
 use leafsign_testkit::cluster::{Process, wait_until};
 
 use crate::recovery_fixture::RecordedCluster;
@@ -157,4 +161,21 @@ fn stream_saves_no_cursor_for_records_that_are_still_in_a_pipe() {
     fixture.run_shell(&format!("{{ {TAIL} || true; }} | dd bs=1 count=1 of=/dev/null"));
     let repeated = fixture.run_shell(TAIL);
     assert_eq!(Vec::from_iter(repeated.lines()), export_records(fixture)[count..]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the cursor passes a record that is still in a socket")]
+fn known_issue_stream_saves_no_cursor_for_records_that_are_still_in_a_socket() {
+    let recorded = RecordedCluster::start();
+    let fixture = &recorded.fixture;
+    fixture.run_shell(&format!("{TAIL} > /dev/null; leafsign team create unread"));
+    let (mut reader, writer) = UnixStream::pair().unwrap();
+    let mut tail = fixture.create_shell(TAIL).stdout(OwnedFd::from(writer)).spawn().unwrap();
+    reader.read_exact(&mut [0]).unwrap();
+    drop(reader);
+    tail.wait().unwrap();
+    assert!(
+        fixture.run_shell(TAIL).contains("unread"),
+        "known issue: the cursor passes a record that is still in a socket"
+    );
 }
