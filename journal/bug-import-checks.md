@@ -13,6 +13,7 @@ A restore also skipped its search for shared seeds from cluster version 4 on, so
 
 **The fix.** The leader compares an import's identifier with those of the lost keys in a quorum of the records. Without such a quorum, the import waits. A restore freezes each kept key whose identifier a missing key has.
 The records alone would forget the identifiers in a new generation. So from cluster version 6 a restore also logs them, and each later restore merges them into its records.
+A model-made test of this fix found that it missed a key that was lost before the upgrade. So each leader also logs the identifiers that only the records have (`refuses_the_seed_of_a_key_that_was_lost_before_the_upgrade`).
 
 **Tests.** `refuses_the_seed_of_a_lost_key_with_other_parameters`, `refuses_the_seed_of_a_lost_key_after_the_loss_of_the_stores`, `restore_freezes_a_key_whose_seed_a_lost_key_has`
 

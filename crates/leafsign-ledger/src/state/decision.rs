@@ -198,7 +198,7 @@ pub enum Decision {
     ArchiveLeafHashes(SliceId),
     /// Raises [`super::Header::abandoned_generation`]. Since cluster version 6.
     AbandonGeneration(u8),
-    /// Sets [`super::RecoveryState::absent_seed_ids`] in a restore. Since cluster version 6.
+    /// Sets [`super::RecoveryState::absent_seed_ids`]. Since cluster version 6.
     SetAbsentSeedIds(BTreeMap<super::CeilingId, SeedId>),
 }
 

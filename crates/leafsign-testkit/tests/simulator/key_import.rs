@@ -8,7 +8,7 @@ use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::key_import::KeyImport;
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 use leafsign_testkit::simulator::{
-    Answer, Fault, Property, Request, World, create_key_request, run_scenario,
+    Answer, Fault, Property, Request, Settings, World, create_key_request, run_scenario,
 };
 
 use crate::generations::{exhaust_key, get_first_unused_leaf, lose_everything};
@@ -86,17 +86,33 @@ fn refuses_the_seed_of_a_lost_key_with_other_parameters() {
     });
 }
 
-#[test]
-fn refuses_the_seed_of_a_lost_key_after_the_loss_of_the_stores() {
-    assert_passes(&create_settings(), |world| {
+/// Loses the key in a restore at `first_version`, and the stores at the latest version.
+fn assert_lost_seed_outlives_the_stores(first_version: u32) {
+    assert_passes(&Settings { first_version, ..create_settings() }, |world| {
         assert!(import_key(world)?);
         restore_backup(world, 0)?;
+        if first_version < 6 {
+            world.finish_upgrade();
+            let is_raised = |world: &World| world.list_statuses().any(|it| it.cluster_version >= 6);
+            assert!(world.run_until(15_000, is_raised)?, "the cluster version did not rise");
+            keep_signing(world, 2000)?;
+        }
         take_backup(world)?;
         lose_everything(world, 1)?;
         start_generation(world)?;
         assert_eq!(import_higher_tree(world)?, Some(ErrorCode::AlreadyExists));
         Ok(())
     });
+}
+
+#[test]
+fn refuses_the_seed_of_a_lost_key_after_the_loss_of_the_stores() {
+    assert_lost_seed_outlives_the_stores(6);
+}
+
+#[test]
+fn refuses_the_seed_of_a_key_that_was_lost_before_the_upgrade() {
+    assert_lost_seed_outlives_the_stores(5);
 }
 
 /// Release 0.5.0 admitted the second import.

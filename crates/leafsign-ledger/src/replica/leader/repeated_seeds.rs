@@ -2,13 +2,14 @@
 //! generate them, and an operator could import one seed with two parameter sets.
 //! Such keys share the top tree's identifier too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use leafsign_protocol::{Refusal, is_mutant};
 
+use super::entry::EntryBuilder;
 use crate::replica::stores::Stores;
-use crate::reservations::SeedId;
-use crate::state::LedgerState;
+use crate::reservations::{RecordedKey, SeedId};
+use crate::state::{Decision, LedgerState};
 use crate::vault::GeneratedKey;
 
 /// The identifiers of the first `key_count` keys of one leader's state, which never loses a key.
@@ -16,9 +17,28 @@ use crate::vault::GeneratedKey;
 pub(super) struct KeyIdentifiers {
     identifiers: BTreeSet<Vec<u8>>,
     key_count: usize,
+    /// Whether this leader has compared the state's absent seeds with the records.
+    has_logged_absent_seeds: bool,
 }
 
 impl KeyIdentifiers {
+    /// Logs the seeds of the keys that a restore before cluster version 6 has lost, so that they outlive
+    /// the stores (G4).
+    pub fn log_absent_seeds(&mut self, entry: &mut EntryBuilder, stores: &Stores) {
+        let state = entry.get_state();
+        if !self.has_logged_absent_seeds
+            && state.header.has_version_6()
+            && let Some(keys) = find_lost_keys(state, stores)
+        {
+            self.has_logged_absent_seeds = true;
+            let mut seed_ids = BTreeMap::clone(&state.recovery.absent_seed_ids);
+            seed_ids.extend(keys.iter().filter_map(|key| Some((key.id, key.seed_id?))));
+            if seed_ids != *state.recovery.absent_seed_ids {
+                entry.decide(Decision::SetAbsentSeedIds(seed_ids));
+            }
+        }
+    }
+
     /// Refuses a key that repeats one of this history, or one that only the stores know.
     pub fn check_key_is_new(
         &mut self,
@@ -57,20 +77,27 @@ pub(super) fn check_seed_is_not_lost(
     {
         return Ok(());
     }
+    let seed_id = SeedId::from_public_key(public_key);
+    let mut lost_keys = find_lost_keys(state, stores).ok_or(Refusal::TreeNotReady)?.into_iter();
+    match lost_keys.find(|key| key.seed_id == seed_id) {
+        Some(key) => Err(Refusal::AlreadyExists(format!(
+            "a key can be imported only once; a restore has lost key {:?}, but a record of its identifier",
+            key.format_name()
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// Returns what a quorum of the records has of the keys that restores have lost, once it is read.
+fn find_lost_keys<'a>(state: &LedgerState, stores: &'a Stores) -> Option<Vec<&'a RecordedKey>> {
     // The latest restore has written every lost key to a quorum of the records.
     let records = stores.list_valid_records().map(|(_, record)| record);
     let records = Vec::from_iter(records.filter(|it| Some(it.owner) >= state.header.last_restore));
-    let mut lost_keys = (records.iter())
-        .flat_map(|record| state.absent_ceilings.keys().filter_map(|id| record.find_key(*id)));
-    let seed_id = SeedId::from_public_key(public_key);
-    if let Some(key) = lost_keys.find(|key| key.seed_id == seed_id) {
-        return Err(Refusal::AlreadyExists(format!(
-            "a key can be imported only once; a restore has lost key {:?}, but a record of its identifier",
-            key.format_name()
-        )));
-    }
     let is_read = |store_id| records.iter().any(|record| record.store_id == store_id);
-    stores.get_records().has_quorum(is_read).then_some(()).ok_or(Refusal::TreeNotReady)
+    stores.get_records().has_quorum(is_read).then_some(())?;
+    let keys = (records.into_iter())
+        .flat_map(|record| state.absent_ceilings.keys().filter_map(|id| record.find_key(*id)));
+    Some(keys.collect())
 }
 
 /// Returns `I` of an HSS public key, which follows the level count and two types (RFC 8554, 5.3).

@@ -59,6 +59,7 @@ impl Leader {
             );
         }
         maintenance::remove_expired_tokens(entry);
+        self.key_identifiers.log_absent_seeds(entry, context.stores);
         let finished_count = self.round_count - self.rounds.len() as u64;
         self.logins.admission.remove_evicted_logins(entry, self.round_count, finished_count);
         self.checkpoints.decide_if_due(entry, context, cluster.last_refused_index);
