@@ -85,6 +85,50 @@ fn generation_names_a_key_that_only_a_receipt_lists() {
     assert!(output.contains("Key newer can never sign again"), "{output}");
 }
 
+/// Writes the files of one seed with the heights 5 and 10.
+const WRITE_KEY_FILES: &str = r#"python3 -c '
+import pyhsslms
+for height in [5, 10]:
+    lms_type = getattr(pyhsslms, f"lms_sha256_m32_h{height}")
+    key = pyhsslms.LmsPrivateKey(lms_type, pyhsslms.lmots_sha256_n32_w2, bytes(range(32)), bytes(range(16)))
+    with open(f"{height}.prv", "wb") as private, open(f"{height}.pub", "wb") as public:
+        private.write(key.serialize())
+        public.write(bytes([0, 0, 0, 1]) + key.publicKey().serialize())
+'"#;
+
+/// A receipt has the keys' names, but not their identifiers.
+#[test]
+#[should_panic(expected = "known issue: the seed of a key that a receipt lists is imported again")]
+fn known_issue_refuses_the_seed_of_a_key_that_only_a_receipt_lists() {
+    let directory = tempfile::tempdir().unwrap();
+    let recorded = RecordedCluster::start_with_directories(directory.path());
+    let lose_stores = || {
+        recorded.fixture.cluster.list_nodes().for_each(Node::kill);
+        recorded.run_shell(&format!("rm '{}'/*/*", directory.path().display()));
+    };
+    let format_import = |height| {
+        format!(
+            "leafsign key import h{height} --format pyhsslms --private-key {height}.prv --public-key {height}.pub"
+        )
+    };
+    let start_generation = |number| {
+        recorded.run_shell(&format!("{} --accept-key-loss h5", format_generation_command(number)))
+    };
+    recorded.copy_all_data("old");
+    recorded.run_shell(&format!("{WRITE_KEY_FILES}; {}", format_import(5)));
+    lose_stores();
+    recorded.fixture.cluster.list_nodes().for_each(Node::start);
+    start_generation(1);
+    lose_stores();
+    recorded.restore_all_nodes("old");
+    assert!(start_generation(2).contains("Key h5 can never sign again"));
+    recorded.fixture.cluster.wait_until_ready();
+    let output = recorded.run_shell(&format!("{} 2>&1 || true", format_import(10)));
+    let is_refused = output.contains("can be imported only once");
+    assert!(is_refused || output.contains("starts at leaf"), "{output}");
+    assert!(is_refused, "known issue: the seed of a key that a receipt lists is imported again");
+}
+
 #[test]
 fn two_emptied_stores_cost_a_generation_and_no_binding() {
     let directory = tempfile::tempdir().unwrap();
