@@ -30,6 +30,7 @@ The signer dropped its calls only at a gap of 10 s in its own clocks. A resumed 
 A model-made test of that fix found two faults in it, on real processes:
 
 - A request to a starting signer with an empty disk hung for 30 s. Its pinned mark preceded everything, and the leader's deferral looks like a missing tree, so the signer held it. The unit test had answered with no result instead. A deferred pinned request now ends at its deadline, and a first link is no sign by itself.
+  That also ended retries that waited for the repair of a record, as a simulator test showed. So replicas report the index of their last refusal, and a request ends only if its mark precedes that.
 - A call that first has its token checked, such as a long message, was admitted as new after the resumption. A request now keeps the count of discontinuities from the arrival of its head.
 
 ## Cost

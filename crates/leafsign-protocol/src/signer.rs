@@ -286,6 +286,9 @@ pub struct HeartbeatReply {
     pub replicas: Appended<Option<std::sync::Arc<crate::ReplicaSet>>>,
     /// The voters of its log's latest membership, if `replicas` has one more. `None` from wire version 6.
     pub voter_slots: Appended<Option<crate::SlotSet>>,
+    /// No copy whose mark has at least this index is deferred for that mark (I11). `None` from wire
+    /// version 6.
+    pub last_refusal_index: Appended<Option<u64>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -245,6 +245,7 @@ impl Replica {
                 false => ShortcutRole::Follower,
             }),
             backlog_ms: Appended(convert_to_millis(self.get_backlog_delay())),
+            last_refusal_index: Appended(Some(self.summary.last_refusal_index)),
             has_version_4: Appended(self.summary.header.has_version_4()),
             ledger_time_ms: Appended(Some(self.summary.call_time_ms)),
             revocations: Appended(if has_revocations { Vec::new() } else { revocations.to_vec() }),

@@ -250,6 +250,7 @@ impl Applier {
             mark: self.state.history.get_mark(),
             header: self.state.header,
             call_time_ms: self.state.get_call_time_ms(),
+            last_refusal_index: self.state.last_refusal_index,
             archive_len: self.archive_len,
             unsaved_bytes: self.unsaved.0.max(self.archive_len - self.unsaved.1),
             key_count: self.state.keys.len(),

@@ -21,6 +21,8 @@ pub struct AppliedSummary {
     pub header: Header,
     /// The start time for a new call (I11).
     pub call_time_ms: u64,
+    /// See [`crate::state::LedgerState::last_refusal_index`].
+    pub last_refusal_index: u64,
     pub archive_len: u64,
     /// The growth of the log or of the archive since the last checkpoint, whichever is larger.
     pub unsaved_bytes: u64,

@@ -60,6 +60,7 @@ struct Replica {
     /// That of its latest reply, which the next heartbeat echoes.
     challenge: Option<u64>,
     ledger_time_ms: u64,
+    last_refusal_index: Option<u64>,
     /// See [`HeartbeatReply::voter_slots`].
     voter_slots: Option<SlotSet>,
     reported_backlog: Duration,
@@ -127,6 +128,7 @@ impl Replica {
             cluster_version: 0,
             challenge: None,
             ledger_time_ms: 0,
+            last_refusal_index: None,
             voter_slots: None,
             reported_backlog: Duration::ZERO,
             link_backlog: LinkBacklog::default(),
@@ -272,6 +274,12 @@ impl Replicas {
         slots.map(|slot| self.get_replica(slot).cluster_version).max().unwrap_or(0)
     }
 
+    /// Returns false if `slot` reports no refusal after `mark`, so that `mark` delays no request.
+    pub fn may_defer_for_mark(&self, slot: Slot, mark: Option<Mark>) -> bool {
+        let index = mark.map_or(0, |mark| mark.position.index);
+        self.get_replica(slot).last_refusal_index.is_none_or(|refusal_index| index < refusal_index)
+    }
+
     pub fn find_challenge(&self, slot: Slot) -> Option<u64> {
         self.get_replica(slot).challenge
     }
@@ -360,6 +368,7 @@ impl Replicas {
                 replica.cluster_version = reply.details.0.unwrap_or_default().cluster_version;
                 replica.challenge = reply.details.0.map(|details| details.challenge);
                 replica.ledger_time_ms = reply.ledger_time_ms.0.unwrap_or(frame.wall_time_ms);
+                replica.last_refusal_index = reply.last_refusal_index.0;
                 replica.reported_backlog = Duration::from_millis(reply.backlog_ms.0.into());
                 replica.link_backlog.record_control_frame(time.wall_ms, frame.wall_time_ms);
             }

@@ -34,6 +34,7 @@ pub struct Harness {
     pub is_session_requested: bool,
     /// What the replicas report.
     pub backlog_ms: u32,
+    pub last_refusal_index: u64,
     pub ledger_time_ms: Option<u64>,
     /// Everything but heartbeats, in order of sending.
     pub sent: Vec<(Slot, SignerMessage)>,
@@ -166,6 +167,7 @@ impl Harness {
             are_bindings_replayed: false,
             is_session_requested: false,
             backlog_ms: 0,
+            last_refusal_index: 0,
             ledger_time_ms: None,
             sent: Vec::new(),
             last_heartbeat: None,
@@ -232,6 +234,7 @@ impl Harness {
                     role: Default::default(),
                     backlog_ms: Appended(self.backlog_ms),
                     has_version_4: Appended(true),
+                    last_refusal_index: Appended(Some(self.last_refusal_index)),
                     ledger_time_ms: Appended(self.ledger_time_ms),
                     revocations: Appended::default(),
                     details: Appended(Some(ReplyDetails {

@@ -41,7 +41,7 @@ fn take_sent_index(harness: &mut Harness, slot: Slot) -> u64 {
 fn keeps_the_mark_of_a_request_when_all_links_have_reset() {
     let mut harness = start_with_sent_request();
     (0..3).rev().for_each(|slot| harness.handle_input(Input::LinkReset(Slot(slot))));
-    harness.mark = create_mark(1, 9);
+    (harness.mark, harness.last_refusal_index) = (create_mark(1, 9), 5);
     harness.advance_ms(500);
     let sent = harness.sent.clone();
     assert_eq!(take_sent_index(&mut harness, Slot(0)), 1);
@@ -53,6 +53,17 @@ fn keeps_the_mark_of_a_request_when_all_links_have_reset() {
     assert_eq!(harness.problems[&5].code, ErrorCode::Unavailable);
     harness.request(1, 6..7);
     assert_eq!(take_sent_index(&mut harness, Slot(0)), 9);
+}
+
+#[test]
+fn holds_a_pinned_request_whose_mark_precedes_no_refusal() {
+    let mut harness = start_with_sent_request();
+    (0..3).rev().for_each(|slot| harness.handle_input(Input::LinkReset(Slot(slot))));
+    (harness.mark, harness.last_refusal_index) = (create_mark(1, 9), 1);
+    harness.advance_ms(500);
+    let batch = harness.take_batch();
+    harness.refuse(&batch, &Refusal::TreeNotReady);
+    assert!(harness.problems.is_empty());
 }
 
 #[test]

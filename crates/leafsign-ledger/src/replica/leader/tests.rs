@@ -53,6 +53,7 @@ impl Harness {
             needs_whole_copy: false,
             unknown_ranges: Vec::new(),
             call_time_ms: 0,
+            last_refusal_index: 0,
             install_count: 0,
             mark: state.history.get_mark(),
             header: state.header,

@@ -54,7 +54,7 @@ impl Core {
                 requests.iter_mut().for_each(|pending| pending.may_be_bound |= has_other_copies);
                 match outcome {
                     Outcome::Signed { results, leases, .. } => {
-                        self.handle_sign_results(requests, &results, &mark_raised, context);
+                        self.handle_sign_results(slot, requests, &results, &mark_raised, context);
                         return self.trees.handle_lease_hints(now, leases);
                     }
                     Outcome::StaleFencingToken => self.session.reopen(fencing_token),
@@ -91,6 +91,7 @@ impl Core {
 
     fn handle_sign_results(
         &mut self,
+        slot: Slot,
         requests: Vec<PendingRequest>,
         results: &[SignResult],
         mark_raised: &MarkRaised,
@@ -101,8 +102,9 @@ impl Core {
         // Indexes do not correspond: the answered copy may include requests that were removed since.
         let mut unused_results = VecDeque::from_iter(results);
         for mut pending in requests {
-            // The leader may defer every copy with a pinned mark.
-            let is_stale = pending.find_pinned_mark(self.discontinuity_count).is_some()
+            // The leader may defer every copy whose pinned mark precedes a refusal.
+            let is_stale = (pending.find_pinned_mark(self.discontinuity_count))
+                .is_some_and(|mark| self.replicas.may_defer_for_mark(slot, mark))
                 && now >= pending.deadline;
             let request = &pending.request;
             let first_match = unused_results.iter().enumerate().find_map(|(index, result)| {
