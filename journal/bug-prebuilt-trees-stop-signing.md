@@ -22,6 +22,16 @@ That changes the path of a wrongly built slice whose file only the signer's home
 With files missing everywhere, it then made every replica search that tree for lost hashes, every 250 ms for 10 s. Each search computed the whole tree, on the threads of the reads.
 Now only a failed read makes a tree unreadable. The searches have one thread of their own and a queue of 8, and compute only subtrees with an unspent leaf.
 
+**Result.** Twelve signers in three emulated regions got 9,000 requests a second for 35 s after a restore, with an outage of the links for 2 s. The builds ran alternately on an idle machine with 32 cores; each run had about 315,000 requests.
+
+| build | failed requests |
+|---|---|
+| 0.5.0, six runs | 87,123 to 254,742 |
+| The first attempt alone | 0, 0 and 252,766 |
+| Both changes | 0, 0 and 0 |
+
+With both, p99 was back below 130 ms within 5 s of the outage's end. Beside other work, at a load of 85, one run failed 413 requests, and drained its backlog slowly. The replacement of all disks failed none in one run.
+
 **Cost.** A signature in such a tree costs its signer one more leaf computation, as if the tree had not been built in advance.
 
 **What remains.** `cluster status --wait` does not wait for these files, so replacing every disk in quick succession still loses them. That costs the work that was done in advance, and the retries of a wrongly built slice that was not checked yet. For signers of release 0.4.0 the replica still computes.

@@ -45,6 +45,18 @@ Model-made tests of release 0.5.0 (65f8e447) found these bugs, by reading its co
 | OUTAGE-7, [failed seeds](bug-simulator-busy-loop.md) | Four seeds are diagnosed, two only from their logs. The failed runs of the independent check are open. | | |
 | CHECK-1, CHECK-2 | Tests have a timeout, and long simulator runs have overflow checks. The rest is open. | | |
 
+## What the fixes cost together
+
+`fault-run --stores postgres --prebuilt-seconds 30 steady --seconds 25`, which sends 12,000 requests a second to six signers in three emulated regions. It ran on one otherwise idle AMD EPYC machine with 32 cores, alternately on 0.5.0 and on 3cfcf70b. No request failed.
+
+| | 0.5.0, three runs | 3cfcf70b, three runs |
+|---|---|---|
+| p50 in ms, all regions | 135.6, 87.5, 86.7 | 89.2, 89.1, 89.0 |
+| p99 in ms, all regions | 213.5, 112.9, 112.0 | 115.2, 114.9, 115.3 |
+| p99 in ms, central | 201.0, 100.0, 99.1 | 100.3, 102.4, 101.4 |
+
+In the first run of 0.5.0, the machine waited for its host for 264 CPU-seconds, against under 9 in the others. Without it, the fixes add about 2 ms to p50 and 2 to 3 ms to p99. The saved commit of LOSS-4 is the likely cause; no fix was measured by itself, nor was a slow disk, the CPU time or the highest rate.
+
 ## New bugs of 0.5.0
 
 Three model-made tests found 28 more. None of their recorded runs under random faults reused a leaf or changed a retry.
@@ -66,6 +78,7 @@ The independent tries also compared each changed test with its earlier form. The
 - The simulated operator adds `--take-over` after any refusal for an unused generation, so random runs cannot catch a false one.
 - `keeps_its_disk_if_the_source_of_a_catch_up_has_a_misplaced_binding` names the backup's replica, and one test of `moves.rs` refuses writes only after the placeholders exist.
 - The unit tests of `replica_commands.rs` no longer assert the count of slots, and the test of a spare vote filters the readiness by itself.
+- The tests of a return to an older build accept either of its two refusals, so those with kept data no longer reach the check of the state's version.
 - `restore_outlasts_its_timeout_while_the_copies_advance` also accepts a stall; a unit test has its rule.
 
 `failover_waits_for_no_avoidable_write_of_a_slow_store` keeps its limit of 455 ms and its four seeds, but depends on their phase. Over 40 seeds, 0.5.0 has a mean of 444 ms with 3 above the limit, and this code had 446 ms with 4.
