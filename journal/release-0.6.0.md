@@ -11,13 +11,13 @@ Model-made tests of release 0.5.0 (65f8e447) found these bugs, by reading its co
 | REUSE-1, [unsafe steps of a change](bug-unsafe-intermediate-layouts.md) | Fixed | Yes; about 280 interrupted commands | Some changes are refused with a remedy. A shift of the stores takes three moves. |
 | REUSE-2, [a resumed recovery](bug-resumed-recovery.md) | Fixed. Two cases remain as limits. | Yes; it found the second limit. | One more exchange of statuses per cold start, and a second attempt if it creates objects |
 | REUSE-3, [a repeated generation](bug-generation-accepted-twice.md) | Fixed. A repetition on other stores is open. | Yes; it found two reuses in the fix, which are fixed and tried again. | `--abandon-generation`; store records of version 4 after it |
-| REUSE-4, [imports](bug-import-checks.md) | Fixed. **Open:** a key that only a receipt lists. | Yes; it found a gap after an upgrade, whose fix was not tried. | A decision of version 6 |
+| REUSE-4, [imports](bug-import-checks.md) | Fixed. **Open:** a key that only a receipt lists. | Yes; it found a gap after an upgrade, which is fixed and tried again. | A decision of version 6 |
 | REUSE-5, a restore hides a rollback | **Open.** Not attempted. | | |
 | LOSS-1, [overwritten records](bug-unreadable-overwrite.md) | Fixed | Yes | A repair of a part of an unreadable block copies its segment. |
 | LOSS-2, [false full copies](bug-false-full-copy.md) | Fixed | Yes | The status is `degraded` during a repair. |
 | LOSS-3, [the runbook for partial copies](bug-partial-copy-runbook.md) | Fixed for its two cases. **Open:** records of unfinished segments are discarded, and peers fetch a repaired gap late. | Yes | A new command, `cluster repair-archive` |
 | LOSS-4, [the unproven tail](bug-unproven-tail.md) | Fixed from cluster version 6. A key that only an old store lists is part of REUSE-5. | Yes; no answered binding lost in 15 rounds, against 6 in 3 rounds on 0.5.0 | See below. The log's manifest has version 2. |
-| LOSS-5, [the manual's commands](bug-manual-overwrites-secret.md) | Fixed | The rotation, yes. The import's second version, no. | `jq` |
+| LOSS-5, [the manual's commands](bug-manual-overwrites-secret.md) | Fixed | Yes; it found a gap in the import's steps, which is fixed and tried again. | `jq` |
 | LOSS-6, [interrupted generations](bug-interrupted-generation.md) and [`sign-batch`](bug-batch-spends-leaves-on-later-lines.md) | Fixed | Yes | 8,000 lines at a round trip of 200 ms took 2.2 to 3.7 s against 2.2 s, and 5.7 s with a quota that was just enough (a busy machine). |
 | LOSS-7, [intact backups](bug-intact-backups.md) | Fixed. An unchecked index and a bucket without a lock remain. | Yes | |
 | LOSS-8, [`audit tail`](bug-audit-tail-cursor.md) | Fixed for files and pipes | Yes; it found that a socket still loses records. | It exits if its file is renamed. |
@@ -39,11 +39,14 @@ Model-made tests of release 0.5.0 (65f8e447) found these bugs, by reading its co
 | OUTAGE-1, [half of the stores](bug-half-of-the-stores.md) and others | Fixed, except for a retry at cluster version 4 | Yes | |
 | OUTAGE-2, [one bad block](bug-bad-block.md) | Fixed, except for a damaged run | Yes | |
 | OUTAGE-3, [interrupted changes](bug-interrupted-change-blocks-repair.md) | Fixed, except for `key create` | Yes | |
-| OUTAGE-4, locked-out admins | Fixed, except for 10,000 rotations | No | A limit of logins per person |
+| OUTAGE-4, locked-out admins | Fixed, except for 10,000 rotations | Only by its scripts | A limit of logins per person |
 | OUTAGE-5 | [The long filter](bug-panic-ends-audit-search.md) is fixed; the others are **open**. | Yes | |
 | OUTAGE-6, OTHER-1 to OTHER-3 | **Open.** Not attempted. | | |
 | OUTAGE-7, [failed seeds](bug-simulator-busy-loop.md) | Four seeds are diagnosed, two only from their logs. The failed runs of the independent check are open. | | |
 | CHECK-1, CHECK-2 | Tests have a timeout, and long simulator runs have overflow checks. The rest is open. | | |
+
+On 3cfcf70b, 33 of the 34 scripts of REUSE-1 to REUSE-4, LOSS-1, LOSS-2, LOSS-4, ACCESS-2 and OUTAGE-4 hold, and so do the three of WRONG-1. The other one lacks the options of REUSE-3's fix, and holds with them.
+The script of LOSS-3's rollback follows the earlier runbook, and holds with the present one. That of LOSS-7's first backup failed once; by its tester's reading it counts merged pieces as lost.
 
 ## What the fixes cost together
 
@@ -67,7 +70,7 @@ Three model-made tests found 28 more. None of their recorded runs under random f
 | The core | 7 | [Raised ceilings](bug-refused-requests-raise-ceiling.md); four of [partial copies](bug-partial-copy-is-not-ready.md) | [An ignored leader](bug-ignored-leader-builds-no-trees.md); [evicted logins](bug-evicted-login-fails-in-election.md) |
 | The clients | 13 | Deleting one's own rule | [A lost token](bug-rotation-loses-token.md), [certificates](bug-certificate-approvals.md), [batches](bug-batch-pipeline.md), [earlier clients](bug-previous-clients.md), and five [commands](bug-command-outcomes.md) |
 
-Of these fixes, only those of the mixed histories, the raised ceilings and the rule's deletion were tried. The try of the ceilings found two regressions; their fix was not tried.
+Of these fixes, only those of the mixed histories, the raised ceilings and the rule's deletion were tried. The try of the ceilings found two regressions, which are fixed and tried again.
 
 ## Tests that became weaker
 
