@@ -18,3 +18,4 @@ Every retry was signed, so a client that retries sees only a delay.
 Keep the refusal beside the 503, so that `sign_with_ticket` resumes the login and submits the same request ID again. If that fails, the answer must remain the 503, since an earlier copy may have bound.
 
 The test is `known_issue_resent_request_of_an_evicted_login_is_signed`.
+Its first form paused the replicas once, and in one of three full runs the request got 200, so the expected failure was missing. It now has up to six trials, each with another evicted token, and showed the bug in 60 of 60 runs.
