@@ -12,5 +12,6 @@ pub use leafsign_resolver as resolver;
 pub use listener::bind_listener;
 pub use metrics::serve_metrics;
 pub use system::{
-    SystemClock, fill_random, get_descriptor_limit, prepare_node_process, wait_for_termination,
+    SystemClock, fill_random, get_descriptor_limit, prepare_descriptor_table, prepare_node_process,
+    wait_for_termination,
 };

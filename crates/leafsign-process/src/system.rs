@@ -65,6 +65,11 @@ pub fn prepare_node_process() -> io::Result<()> {
     #[cfg(target_os = "linux")]
     rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
     rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
+    prepare_descriptor_table()
+}
+
+/// Raises the open file limit to its maximum, and allocates the table for a burst of connections.
+pub fn prepare_descriptor_table() -> io::Result<()> {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     // macOS reports no maximum, and refuses a limit above OPEN_MAX.
     setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum })?;

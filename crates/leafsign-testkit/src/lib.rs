@@ -23,7 +23,6 @@ use std::sync::Arc;
 
 use leafsign_signer::SignerConfig;
 use leafsign_transport::Credentials;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Returns the replicas' addresses and the certificate that a signer's configuration file names.
 pub fn load_signer_identity(path: &Path) -> anyhow::Result<(Vec<String>, Arc<Credentials>)> {
@@ -32,8 +31,7 @@ pub fn load_signer_identity(path: &Path) -> anyhow::Result<(Vec<String>, Arc<Cre
 }
 
 /// Raises the soft limit on open files to the hard one, since proxies and stand-ins need thousands.
+/// It also allocates their table, whose growth would delay the first second of a load.
 pub fn raise_open_file_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
-        .expect("the hard limit is allowed");
+    leafsign_process::prepare_descriptor_table().expect("the hard limit is allowed");
 }

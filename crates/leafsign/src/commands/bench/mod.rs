@@ -32,6 +32,10 @@ enum Action {
 }
 
 pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
+    // Otherwise the first second's latency includes the growth of this process's table.
+    if let Err(error) = leafsign_process::prepare_descriptor_table() {
+        eprintln!("warning: cannot raise the limit on open files: {error}");
+    }
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(async {
         match args.action {
