@@ -112,7 +112,8 @@ pub struct SignerEvidence {
 pub struct SignerHeartbeat {
     pub counter: u64,
     pub evidence: SignerEvidence,
-    /// Jobs that the signer has queued or started.
+    /// The jobs that the signer holds, until [`HeartbeatReply::unneeded_jobs`] ends them. Wire version 6
+    /// leaves out those whose result it has sent.
     pub jobs: Vec<TreeJobId>,
     /// Further leaves that it would queue now; the last job that it gets may exceed this.
     pub job_capacity: u32,
@@ -126,6 +127,8 @@ pub struct SignerHeartbeat {
     pub details: Appended<Option<Box<HeartbeatDetails>>>,
     /// Whether clients refuse its TLS certificate. False from wire version 6.
     pub is_certificate_expired: Appended<bool>,
+    /// The share of its cores that it has lately used for everything but tree jobs. 0 from wire version 6.
+    pub utilization_percent: Appended<u8>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -289,6 +292,9 @@ pub struct HeartbeatReply {
     /// No copy whose mark has at least this index is deferred for that mark (I11). `None` from wire
     /// version 6.
     pub last_refusal_index: Appended<Option<u64>>,
+    /// Those of the heartbeat's jobs whose result this replica has received, or does not expect from
+    /// this signer. They end before `new_jobs` start. `None` from wire version 6.
+    pub unneeded_jobs: Appended<Option<Vec<TreeJobId>>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -27,14 +27,15 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use crate::SignerConfig;
 use crate::budget::Allocation;
 use crate::core::{
-    Action, CallId, Client, Context, Core, Input, SavedState, Time, create_discontinuity_problem,
-    create_unavailable_problem,
+    Action, CallId, Client, Context, Core, Input, Priority, SavedState, Time,
+    create_discontinuity_problem, create_unavailable_problem,
 };
 use crate::jobs::{SignJob, SignJobError, SignReceipt, Signature, StreamHasher, sign_messages};
 use crate::page_thread::PageThread;
 use crate::poll_queue::PollQueue;
 use crate::pool::{Pool, count_runtime_threads, estimate_pass_cost};
 use crate::spool::{Chunk, SpoolFile};
+use crate::utilization::Utilization;
 
 /// Chunks of a spooled message that wait for one hasher, and that it hashes in one turn.
 const MAX_HASHED_CHUNK_COUNT: usize = 2;
@@ -54,6 +55,7 @@ pub(crate) struct Engine {
     pub pool: Pool<SignTask>,
     pub polls: PollQueue,
     pub page_thread: PageThread,
+    utilization: Utilization,
     /// Of the batch in which each signature was computed and verified.
     pub hashing_durations: Mutex<DurationHistogram>,
     /// A copy of [`Core::is_overloaded`], which needs no lock.
@@ -167,6 +169,7 @@ impl Engine {
                 pool: Pool::new(thread_count),
                 polls: PollQueue::new(count_runtime_threads(thread_count)),
                 page_thread,
+                utilization: Utilization::new(thread_count),
                 hashing_durations: Mutex::default(),
                 is_overloaded: AtomicBool::new(false),
                 timer_reset: Notify::new(),
@@ -432,12 +435,21 @@ impl Engine {
                 if let SignerMessage::Heartbeat(heartbeat) = &mut message {
                     heartbeat.details.0.get_or_insert_default().address = self.find_address(&link);
                     heartbeat.is_certificate_expired.0 = self.is_certificate_expired();
+                    heartbeat.utilization_percent.0 = self.utilization.measure_percent();
                 }
                 link.send(leafsign_protocol::encode(&message), message.get_priority());
             }
             (Action::Run { job, priority }, _) => {
                 let (engine, cost) = (self.clone_handle(), job.estimate_cost());
-                let closure = Box::new(move || engine.handle_input(Input::JobFinished(job.run())));
+                let closure = Box::new(move || {
+                    let output = match priority {
+                        Priority::Demand | Priority::Prefetch => job.run(),
+                        Priority::Build | Priority::IdleBuild => {
+                            engine.utilization.run_uncounted(|| job.run())
+                        }
+                    };
+                    engine.handle_input(Input::JobFinished(output))
+                });
                 self.pool.push_job(priority, cost, closure);
             }
             (Action::Warn(text), _) => tracing::warn!("{text}"),

@@ -22,6 +22,7 @@ mod process;
 mod read_ahead;
 mod spool;
 mod state_file;
+mod utilization;
 
 pub use core::jobs;
 

@@ -2,7 +2,8 @@
 //!
 //! Half of the cores run the runtime's threads, which serve sockets and compute short batches of
 //! signatures in between, so a request needs no other thread. The other half run the pool's threads,
-//! which build trees and take what the runtime leaves. See journal/signer-pool.md.
+//! which build trees and take what the runtime leaves. An idle signer builds on all of them.
+//! See journal/signer-pool.md.
 //!
 //! All work is in one fair queue, which counts its cost. The core withholds the slices that should
 //! yield to a backlog of signatures.
@@ -63,7 +64,11 @@ enum Flow {
 impl Flow {
     /// Whether its items may displace a thread of the runtime, rather than wait for long work.
     fn is_urgent(self) -> bool {
-        matches!(self, Self::Closures { is_long: false, .. } | Self::Jobs(Priority::Demand))
+        matches!(
+            self,
+            Self::Closures { is_long: false, .. }
+                | Self::Jobs(Priority::Demand | Priority::IdleBuild)
+        )
     }
 }
 
@@ -359,6 +364,16 @@ mod tests {
             let slices = vec!["slice"; expected_slice_count];
             assert_eq!(fixture.run_round(), [vec!["prefetch"], slices, vec!["demand"]].concat());
         }
+    }
+
+    #[test]
+    fn idle_slices_leave_the_other_flows_their_half_of_the_cores() {
+        let fixture = Fixture::new(2);
+        for _ in 0..2 {
+            fixture.pool.push_job(Priority::IdleBuild, 1, fixture.create_closure("slice"));
+        }
+        fixture.pool.push_job(Priority::Prefetch, SLICE_COST, fixture.create_closure("prefetch"));
+        assert_eq!(fixture.run_round(), ["slice", "slice", "prefetch"]);
     }
 
     #[test]

@@ -63,7 +63,8 @@ impl Replica {
             }
             SignerMessage::SubmitJob { job_id, nodes } => {
                 // If the queue is full, the assignment times out and another signer builds the slice.
-                if let Some(nodes) = self.get_leader().and_then(|it| it.accept_nodes(job_id, nodes))
+                if let Some(nodes) =
+                    self.get_leader().and_then(|it| it.accept_nodes(to, job_id, nodes))
                 {
                     self.start_job(nodes.create_job(), actions);
                 }
@@ -190,6 +191,7 @@ impl Replica {
             has_continuous_uptime,
             details: Appended(details),
             is_certificate_expired: Appended(is_certificate_expired),
+            utilization_percent: Appended(utilization_percent),
         } = heartbeat;
         self.renew_key_builds(to, &key_creations, actions);
         let clock_offset_ms = self.find_clock_offset(evidence.wall_time_ms);
@@ -211,10 +213,14 @@ impl Replica {
             ComparedSignerMark::new(history, self.summary.mark, evidence.mark, is_ignored);
         let readiness = compared.restrict_readiness(self.get_readiness());
         let (is_ready, session_id) = (readiness == Readiness::Ready, evidence.session_id);
+        let mut unneeded_jobs = jobs.clone();
         let new_jobs = match &mut self.phase {
             Phase::Leading(leader) => {
                 leader.record_session_contact(session_id);
+                unneeded_jobs.retain(|job_id| !leader.expects_result(to, job_id));
                 let capacity = super::leader::BuilderCapacity {
+                    connection: to,
+                    utilization_percent,
                     leaf_count: if is_ready { job_capacity } else { 0 },
                     is_idle: details.as_ref().is_some_and(|details| details.is_idle),
                 };
@@ -240,6 +246,7 @@ impl Replica {
             last_restore: self.summary.header.last_restore,
             is_session_open: self.summary.sessions.find(session_id).is_some(),
             new_jobs,
+            unneeded_jobs: Appended(Some(unneeded_jobs)),
             role: Appended(match self.raft.is_leader() {
                 true => ShortcutRole::Leader,
                 false => ShortcutRole::Follower,

@@ -1,6 +1,8 @@
 //! Frames from replicas.
 
-use leafsign_protocol::signer::{HeartbeatReply, Readiness, ReplicaFrame, ReplicaMessage};
+use leafsign_protocol::signer::{
+    HeartbeatReply, Readiness, ReplicaFrame, ReplicaMessage, ShortcutRole,
+};
 use leafsign_protocol::{Appended, Slot};
 
 use super::continuity::{Discontinuity, LinkState};
@@ -111,8 +113,13 @@ impl Core {
         if self.replicas.get_home() == Some(slot) {
             self.session.handle_hint(now, reply.is_session_open);
         }
+        // Only a new leader ends the jobs of a silent one, since the silence may be short.
+        let (is_leader, replicas) = (reply.role.0 == ShortcutRole::Leader, &self.replicas);
+        let is_replaced = |issuer| is_leader && !replicas.is_ready(issuer);
+        self.tree_jobs.end_jobs(now, slot, reply.unneeded_jobs.0, is_replaced);
         if self.service == Service::Serving {
             self.tree_jobs.accept_jobs(slot, reply.new_jobs);
         }
+        self.tree_jobs.results.send_results(context);
     }
 }

@@ -21,6 +21,7 @@ mod session;
 mod signing;
 mod submissions;
 mod tree_jobs;
+mod tree_results;
 mod trees;
 
 use std::collections::BTreeSet;
@@ -230,6 +231,8 @@ pub enum Priority {
     Prefetch,
     /// A slice of a new tree.
     Build,
+    /// The same on an idle signer, where it may take any core.
+    IdleBuild,
 }
 
 /// Figures for metrics.
@@ -347,7 +350,7 @@ impl Core {
         }
         if now >= self.next_heartbeat_at {
             self.send_heartbeats(context);
-            self.tree_jobs.start_period();
+            self.tree_jobs.start_period(context);
             self.update_batch_interval(now);
             self.submissions.release_deferred_copies(now);
         }
@@ -578,6 +581,7 @@ impl Core {
             self.refuse_stale_calls(discontinuity, context);
         }
         self.submissions.handle_link_reset(slot);
+        self.tree_jobs.results.handle_link_reset(slot);
         self.set_readiness(slot, Readiness::NotReady);
     }
 
@@ -595,8 +599,9 @@ impl Core {
             release: leafsign_protocol::RELEASE.into(),
             has_continuous_uptime: leafsign_protocol::Appended(self.session.has_opened()),
             details: leafsign_protocol::Appended(None),
-            // The driver knows it.
+            // The driver knows these.
             is_certificate_expired: Default::default(),
+            utilization_percent: Default::default(),
         };
         for slot in self.replicas.list_slots() {
             let mut heartbeat = heartbeat.clone();

@@ -35,6 +35,8 @@ pub struct Harness {
     /// What the replicas report.
     pub backlog_ms: u32,
     pub last_refusal_index: u64,
+    /// For the next reply to a heartbeat.
+    pub unneeded_jobs: Vec<leafsign_protocol::signer::TreeJobId>,
     pub ledger_time_ms: Option<u64>,
     /// Everything but heartbeats, in order of sending.
     pub sent: Vec<(Slot, SignerMessage)>,
@@ -168,6 +170,7 @@ impl Harness {
             is_session_requested: false,
             backlog_ms: 0,
             last_refusal_index: 0,
+            unneeded_jobs: Vec::new(),
             ledger_time_ms: None,
             sent: Vec::new(),
             last_heartbeat: None,
@@ -231,6 +234,7 @@ impl Harness {
                     last_restore: None,
                     is_session_open: replica.is_session_open && self.is_session_requested,
                     new_jobs: std::mem::take(&mut self.new_jobs),
+                    unneeded_jobs: Appended(Some(std::mem::take(&mut self.unneeded_jobs))),
                     role: Default::default(),
                     backlog_ms: Appended(self.backlog_ms),
                     has_version_4: Appended(true),

@@ -10,4 +10,5 @@ mod queues;
 mod resumption;
 mod safety;
 mod startup;
+mod tree_results;
 mod trees;

@@ -11,8 +11,7 @@ use leafsign_testkit::faults::overload::{SlowLinks, run_slow_links};
 use leafsign_testkit::faults::schedule::{
     FaultKind, Step, create_standard_schedule, draw_schedule, list_liveness_violations,
 };
-use leafsign_testkit::faults::steps::StepSample;
-use leafsign_testkit::faults::{FaultRun, REGIONS, RunConfig, scenarios};
+use leafsign_testkit::faults::{FaultRun, RunConfig, phases, scenarios};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -32,6 +31,18 @@ enum Scenario {
     Steady {
         #[arg(long, default_value_t = 60)]
         seconds: u64,
+    },
+    /// A steady load, and then as long an outage of the leader's region
+    Outage {
+        #[arg(long, default_value_t = 20)]
+        seconds: u64,
+    },
+    /// A steady load, beside which a further key then builds trees in advance
+    Building {
+        #[arg(long, default_value_t = 5)]
+        seconds: u64,
+        #[arg(long, default_value_t = 2_000_000)]
+        leaves: u64,
     },
     /// The release-day fault schedule, of about 300 s
     Schedule {
@@ -75,7 +86,13 @@ fn main() -> ExitCode {
     let has_healthy_majority = !matches!(scenario, Scenario::SlowLinks(_));
     let mut tree_wait_count = 0;
     let report = match scenario {
-        Scenario::Steady { seconds } => run_steady_load(config, Duration::from_secs(seconds)),
+        Scenario::Steady { seconds } => {
+            phases::run_steady_load(config, Duration::from_secs(seconds))
+        }
+        Scenario::Outage { seconds } => phases::run_outage(config, Duration::from_secs(seconds)),
+        Scenario::Building { seconds, leaves } => {
+            phases::run_building(config, Duration::from_secs(seconds), leaves)
+        }
         Scenario::Schedule { time_scale } => run_schedule(
             config,
             &create_standard_schedule(time_scale),
@@ -124,21 +141,6 @@ fn main() -> ExitCode {
     let defect_count =
         report.violations.count() + report.total.failed_count + report.total.skipped_leaves;
     ExitCode::from(u8::from(defect_count + tree_wait_count > 0 || !pauses.is_empty()))
-}
-
-/// Also prints the steps of each replica, and of each region's first signer.
-fn run_steady_load(config: RunConfig, duration: Duration) -> Report {
-    let mut run = FaultRun::start_cluster(config);
-    run.start_load();
-    let nodes =
-        Vec::from_iter(run.cluster.ledgers.iter().chain(&run.cluster.signers[..REGIONS.len()]));
-    let samples = Vec::from_iter(nodes.iter().map(|node| StepSample::fetch(node)));
-    run.sleep_until(duration);
-    for (node, earlier) in nodes.into_iter().zip(samples) {
-        let steps = StepSample::fetch(node).describe_since(&earlier);
-        println!("mean/p99 in ms, {}:{steps}", node.name);
-    }
-    run.finish()
 }
 
 fn run_schedule(config: RunConfig, steps: &[Step], recovery_time: Duration) -> Report {

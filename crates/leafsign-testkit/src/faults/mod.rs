@@ -10,6 +10,7 @@ mod link_faults;
 mod memory_copy;
 pub mod network;
 pub mod overload;
+pub mod phases;
 mod prebuilding;
 pub mod scenarios;
 pub mod schedule;

@@ -11,6 +11,11 @@ const SAMPLE_COUNT: u32 = 100_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl FaultRun {
+    pub(super) fn announce_leaves(&self, key_name: &str, leaf_count: u64) {
+        let update = KeyUpdate { prebuilt_leaves: Some(leaf_count), ..KeyUpdate::default() };
+        self.runtime.block_on(self.admin.update_key(key_name, &update)).unwrap();
+    }
+
     /// Returns once each key has built the leaves that the load uses in `prebuilt_seconds`.
     pub(super) fn build_trees_in_advance(&self) {
         let config = &self.config;
@@ -30,15 +35,18 @@ impl FaultRun {
                 config.rate * duration.as_secs_f64() / f64::from(SAMPLE_COUNT);
         }
         for (key, leaf_count) in self.workload.keys.iter().zip(leaf_counts) {
-            let update =
-                KeyUpdate { prebuilt_leaves: Some(leaf_count as u64), ..KeyUpdate::default() };
-            self.runtime.block_on(self.admin.update_key(&key.name, &update)).unwrap();
+            self.announce_leaves(&key.name, leaf_count as u64);
         }
         let started_at = Instant::now();
         while self.list_keys().iter().any(|key| key.built_leaves < key.prebuilt_leaves) {
             std::thread::sleep(POLL_INTERVAL);
         }
-        let built_count: u64 = self.list_keys().iter().map(|key| key.built_leaves).sum();
+        // A margin for the lookahead follows.
+        let count_built = || self.list_keys().iter().map(|key| key.built_leaves).sum::<u64>();
+        let mut built_count = 0;
+        while std::mem::replace(&mut built_count, count_built()) < built_count {
+            std::thread::sleep(4 * POLL_INTERVAL);
+        }
         let seconds = started_at.elapsed().as_secs_f64();
         eprintln!("{built_count} leaves are built in advance, after {seconds:.0} s");
     }

@@ -195,6 +195,7 @@ impl Connection {
             has_continuous_uptime: Default::default(),
             details: Default::default(),
             is_certificate_expired: Default::default(),
+            utilization_percent: Default::default(),
         }));
         self.links.iter().for_each(|link| link.send(frame.clone(), Priority::Log));
     }

@@ -163,14 +163,13 @@ fn count_built_leaves(delay_ms: u64) -> u64 {
     built_count
 }
 
-/// The heartbeats no longer list a finished job, and overtake its result.
+/// The heartbeats overtake a result.
 #[test]
-#[should_panic(expected = "known issue: a job whose result is queued is issued again")]
-fn known_issue_builds_each_tree_once_behind_a_slow_bulk_channel() {
+fn builds_each_tree_once_behind_a_slow_bulk_channel() {
     let [needed_count, built_count] = [500, 3000].map(count_built_leaves);
     assert!(needed_count > 0);
     assert!(
         built_count <= needed_count,
-        "known issue: a job whose result is queued is issued again: {built_count} leaves were built, expected {needed_count}"
+        "{built_count} leaves were built, expected {needed_count}"
     );
 }

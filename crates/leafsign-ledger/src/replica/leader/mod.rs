@@ -10,6 +10,7 @@
 mod admin;
 mod approvals;
 mod bound_ids;
+mod builder_loads;
 mod ceiling_manager;
 mod certification;
 mod checkpoints;

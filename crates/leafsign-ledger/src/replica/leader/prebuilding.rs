@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use leafsign_lms::KeyParams;
 use leafsign_protocol::Refusal;
 
+use super::trees::BUILD_AHEAD_SECONDS;
 use crate::state::{Key, KeyIndex, LedgerState, SliceLayout};
 
 /// The slices that all keys together keep built: 537 million leaves of default keys, in 18 GB. The unit
@@ -81,7 +82,8 @@ impl Prebuilding {
             self.running_pass.automatic_slice_count += slice_count;
             leaf_count = self.finished_pass.as_ref().map_or(0, |pass| pass.get_share(leaf_count));
         } else {
-            self.running_pass.fixed_slice_count += slice_count;
+            leaf_count += compute_margin(key, leaf_count);
+            self.running_pass.fixed_slice_count += count_slices(key.identity.params, leaf_count);
         }
         let (frontier, tree_len) = (key.leaves.frontier, key.get_tree_len());
         let end_tree_index =
@@ -138,6 +140,13 @@ pub fn check_prebuilt_leaves(
         ));
     }
     Ok(())
+}
+
+/// Returns the leaves beyond an announced `leaf_count` that keep the ordinary lookahead from building while
+/// the last announced ones are spent. It suffices if those take at least a minute.
+fn compute_margin(key: &Key, leaf_count: u64) -> u64 {
+    let rate = (leaf_count / 60).min(key.leaves.pacing.rate);
+    if leaf_count == 0 { 0 } else { key.get_tree_len() + BUILD_AHEAD_SECONDS * rate }
 }
 
 /// A key of one level is built whole when it is created.
@@ -219,10 +228,11 @@ mod tests {
         let mut state =
             create_state(&[(None, 200), (None, 0), (Some(100), 500), (Some(0), 500), (None, 3)]);
         let keys = build_trees(&mut state);
-        assert_eq!(count_trees(&state), [200, 0, 100, 0, 3]);
-        assert_eq!(keys[..100], [2; 100]);
+        // The margin is one tree, and 8 of the 60 s in which the setting could be spent.
+        assert_eq!(count_trees(&state), [200, 0, 100 + 1 + 14, 0, 3]);
+        assert_eq!(keys[..115], [2; 115]);
         let last_small_index = keys.iter().rposition(|key| *key == 4).unwrap();
-        assert!(last_small_index < 200, "a small key waited for {last_small_index} trees");
+        assert!(last_small_index < 215, "a small key waited for {last_small_index} trees");
     }
 
     #[test]
@@ -231,7 +241,10 @@ mod tests {
         let mut state =
             create_state(&[(None, 3 * quarter), (Some(2 * quarter), 0), (None, quarter)]);
         build_trees(&mut state);
-        assert_eq!(count_trees(&state), [3 * quarter / 2, 2 * quarter, quarter / 2]);
+        // The margin is one tree, and 8 s at the key's `max_rate`.
+        let (margin, half) = (1 + 25, 2 * quarter);
+        let shares = [3, 1].map(|weight| ((half - margin) * weight).div_ceil(4));
+        assert_eq!(count_trees(&state), [shares[0], half + margin, shares[1]]);
 
         let params = state.get_key(KEY).identity.params;
         let check = |key_index, leaf_count| {
@@ -258,6 +271,6 @@ mod tests {
             crate::state::SharedKey::make_mut(state.keys.get_mut(index).unwrap()).is_frozen = true;
         }
         build_trees(&mut state);
-        assert_eq!(count_trees(&state)[599..], [0, 7, 0, 5]);
+        assert_eq!(count_trees(&state)[599..], [0, 7, 0, 5 + 2]);
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use leafsign_flow::StageMetrics;
 use leafsign_protocol::operator::AdminTokenChange;
 use leafsign_protocol::signer::{SignerCommand, TreeJob, TreeJobId};
-use leafsign_protocol::{ReplicaChange, SessionId, Slot, SlotSet, TreeId};
+use leafsign_protocol::{ConnectionId, ReplicaChange, SessionId, Slot, SlotSet, TreeId};
 
 use super::store_commands::REMOVED_STORES_LOST;
 use super::uploads::Subject;
@@ -49,6 +49,7 @@ impl Leader {
         tokens::revoke_tokens_with_shared_ids(entry);
         self.revocations.run_step(entry, context.revoked_certificates);
         self.trees.plan_tree_jobs(entry.get_now().monotonic, entry.get_state(), summary);
+        self.trees.sort_uploads(&mut self.uploads);
         self.trees.plan_prebuilding(entry.get_state(), summary, cluster.has_spare_disk_space);
         self.sessions.expire_sessions(entry, config.timing.get_session_timeout());
         if !entry.is_full() {
@@ -117,8 +118,17 @@ impl Leader {
         self.trees.assign_tree_jobs(now, state, key_encryption_key, held_jobs, capacity)
     }
 
-    pub fn accept_nodes(&mut self, job_id: TreeJobId, nodes: Bytes) -> Option<BuiltNodes> {
-        self.trees.accept_nodes(self.entry.get_now().monotonic, job_id, nodes)
+    pub fn expects_result(&self, connection: ConnectionId, job_id: &TreeJobId) -> bool {
+        self.trees.expects_result(connection, job_id)
+    }
+
+    pub fn accept_nodes(
+        &mut self,
+        connection: ConnectionId,
+        job_id: TreeJobId,
+        nodes: Bytes,
+    ) -> Option<BuiltNodes> {
+        self.trees.accept_nodes(self.entry.get_now().monotonic, connection, job_id, nodes)
     }
 
     pub fn collect_slice(&mut self, job_id: TreeJobId, upload: Bytes) {

@@ -6,6 +6,7 @@ mod late_copies;
 mod logins;
 mod refused_changes;
 mod size_limits;
+mod tree_jobs;
 
 use std::collections::BTreeSet;
 
@@ -452,37 +453,4 @@ fn certifies_a_later_key_s_tree_beside_an_earlier_key_s_backlog() {
         tree_ids.last().map(|tree_id| tree_id.key_id.0)
     });
     assert_eq!(key_ids, [7, 8, 7, 8].map(Some));
-}
-
-#[test]
-fn sends_a_held_job_again_once_it_is_urgent() {
-    let mut applied = Fixture::new("h5w1/h10w1", 100);
-    applied.certify_trees(1024);
-    let Harness { applied: Fixture { mut state, .. }, summary, leader, .. } =
-        Harness::from_fixture(applied, Policy::default());
-    let (mut trees, cipher) = (leader.trees, KeyEncryptionKey::new(&[0; 32]));
-    let identity = &mut crate::state::SharedKey::make_mut(&mut state.keys[0]).identity;
-    let fill_random = |bytes: &mut [u8]| bytes.fill(7);
-    let origin = crate::vault::KeyOrigin {
-        name: "key".into(),
-        params: identity.params,
-        mark: summary.mark.unwrap(),
-    };
-    let mut partial_key = crate::vault::PartialKey::new(&origin, &fill_random);
-    while !partial_key.build_leaves(false) {}
-    let generated = cipher.finish_key(&partial_key);
-    (identity.public_key, identity.wrapped_seed) = (generated.public_key, generated.wrapped_seed);
-
-    let mut job_ids = Vec::new();
-    let urgencies = [0, 1024, 1024].map(|frontier| {
-        crate::state::SharedKey::make_mut(&mut state.keys[0]).leaves.frontier = frontier;
-        trees.plan_tree_jobs(Duration::ZERO, &state, &summary);
-        let leaf_count = if job_ids.is_empty() { 1024 } else { 0 };
-        let capacity = super::BuilderCapacity { leaf_count, is_idle: false };
-        let jobs =
-            trees.assign_tree_jobs(Duration::ZERO, &state, &cipher, &job_ids, capacity).unwrap();
-        job_ids.extend(jobs.iter().map(|job| job.job_id));
-        Vec::from_iter(jobs.iter().map(|job| (job.job_id.tree_id.tree_index, job.is_urgent)))
-    });
-    assert_eq!(urgencies, [vec![(1, false)], vec![(1, true)], vec![]]);
 }

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leafsign_flow::StageMetrics;
-use leafsign_protocol::TreeId;
 use leafsign_protocol::signer::{BUSY_JOB_CAPACITY, TreeJob, TreeJobId};
+use leafsign_protocol::{ConnectionId, TreeId};
 
+use super::builder_loads::BuilderLoads;
 use super::entry::EntryBuilder;
 use super::prebuilding::Prebuilding;
 use super::uploads::Uploads;
@@ -20,22 +21,27 @@ use crate::{KeyEncryptionKey, ReplicaError};
 
 /// Idle cores build one tree and this much traffic beyond the frontier. What is not urgent of that
 /// is the reserve that lets signers drain a backlog without building.
-const BUILD_AHEAD_SECONDS: u64 = 8;
+pub(super) const BUILD_AHEAD_SECONDS: u64 = 8;
 /// The time for a busy signer to build a slice, and for the ledger to log and certify it.
 const LEAD_SECONDS: u64 = 2;
 const MIN_BUILD_AHEAD_LEAVES: u64 = 1024;
 const MAX_TREES_AHEAD: u64 = 1024;
 /// A job that no heartbeat lists for this long, and that has no result, goes to another signer.
 const JOB_TIMEOUT: Duration = Duration::from_millis(1200);
+/// An urgent job that has had no result for this long also goes to a signer without jobs, since its
+/// builder or its link may be slow.
+const URGENT_JOB_TIMEOUT: Duration = Duration::from_secs(LEAD_SECONDS);
 /// Each loss of a slice doubles the signers that build it next, up to this many. A tree is useless
 /// without its last slice, and only a few losses in a row fit into the time before it is needed.
 const MAX_BUILDER_COUNT: u32 = 8;
 /// A plan lists the trees of this many keys that are not in use.
 const MAX_UNUSED_KEY_COUNT: usize = 256;
 const MAX_JOBS_PER_HEARTBEAT: usize = 256;
-/// Bytes of results that may be outstanding. Trees of idle keys must not delay the others.
-const MAX_ASSIGNED_BYTES: usize = 2 << 20;
-const MAX_URGENT_ASSIGNED_BYTES: usize = 16 << 20;
+/// Bytes of results that may be outstanding. Trees that are needed later leave room for the others.
+const MAX_ASSIGNED_BYTES: usize = 16 << 20;
+const MAX_URGENT_ASSIGNED_BYTES: usize = 32 << 20;
+/// While results of this length wait for the log, no tree is assigned that is needed later.
+const MAX_UNLOGGED_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct TreeWork {
@@ -44,6 +50,9 @@ pub(super) struct TreeWork {
     lost_slices: BTreeMap<TreeJobId, (u32, u32)>,
     /// The total length of the results of `assignments`.
     assigned_bytes: usize,
+    /// The same for those that have their result, at the last plan.
+    unlogged_bytes: usize,
+    builder_loads: BuilderLoads,
     /// In the order in which they are needed.
     queue: Vec<UnbuiltTree>,
     /// The trees that only an idle signer builds, after those.
@@ -63,8 +72,10 @@ pub(super) struct TreeWork {
 /// What a signer's heartbeat offers.
 #[derive(Clone, Copy, Debug)]
 pub struct BuilderCapacity {
+    pub connection: ConnectionId,
     pub leaf_count: u32,
     pub is_idle: bool,
+    pub utilization_percent: u8,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -87,8 +98,10 @@ struct Assignment {
     /// When the slice was handed out, or last listed in a heartbeat.
     renewed_at: Duration,
     has_result: bool,
-    /// Whether its builder was told that it is urgent.
-    is_urgent: bool,
+    /// The signers whose result is expected, and whether each was told that the slice is urgent.
+    builders: BTreeMap<ConnectionId, bool>,
+    /// When a signer was last told that.
+    urgent_at: Option<Duration>,
     /// Further signers that should build the slice at the same time.
     missing_builder_count: u32,
 }
@@ -109,6 +122,11 @@ impl TreeWork {
         }
     }
 
+    /// Returns whether the result of `job_id` is expected from `connection`.
+    pub fn expects_result(&self, connection: ConnectionId, job_id: &TreeJobId) -> bool {
+        self.assignments.get(job_id).is_some_and(|it| it.builders.contains_key(&connection))
+    }
+
     /// Renews the assignments of `held_jobs`, and returns those that have become urgent, and new jobs
     /// for about the leaves of `builder`.
     pub fn assign_tree_jobs(
@@ -121,34 +139,46 @@ impl TreeWork {
     ) -> Result<Vec<TreeJob>, ReplicaError> {
         let Self { assignments, lost_slices, assigned_bytes, queue, urgent_slice_counts, .. } =
             self;
-        let (mut jobs, mut capacity) = (Vec::new(), builder.leaf_count);
+        let (mut jobs, mut capacity, mut held_leaf_count) = (Vec::new(), builder.leaf_count, 0);
         for job_id in held_jobs {
             let Some(assignment) = assignments.get_mut(job_id) else { continue };
+            let Some(is_urgent) = assignment.builders.get_mut(&builder.connection) else {
+                continue;
+            };
             assignment.renewed_at = now;
-            let tree_index = job_id.tree_id.tree_index;
+            let (layout, tree_index) = (assignment.layout, job_id.tree_id.tree_index);
+            let subtree_count = layout.get_subtrees_per_slice();
+            held_leaf_count += subtree_count * layout.0.subtree_leaf_count();
             let urgent_slice_count = urgent_slice_counts.get(&(assignment.key_index, tree_index));
             // Otherwise the urgent jobs of later trees would overtake it.
-            if !assignment.is_urgent && urgent_slice_count > Some(&assignment.slice_index) {
-                assignment.is_urgent = true;
+            if !*is_urgent && urgent_slice_count > Some(&assignment.slice_index) {
+                (*is_urgent, assignment.urgent_at) = (true, Some(now));
                 let identity = &state.get_key(assignment.key_index).identity;
                 let seed = (&key_encryption_key.derive_signing_tree(identity, tree_index)?).into();
-                let subtree_count = assignment.layout.get_subtrees_per_slice();
                 jobs.push(TreeJob { job_id: *job_id, subtree_count, seed, is_urgent: true });
             }
         }
-        let is_busy = capacity == BUSY_JOB_CAPACITY;
-        let can_prebuild = builder.is_idle && held_jobs.is_empty();
-        let trees = queue.iter().chain(self.prebuilt_queue.iter().filter(|_| can_prebuild));
+        if capacity > 0 || held_leaf_count > 0 {
+            self.builder_loads.record_utilization(now, builder.utilization_percent);
+        }
+        let is_busy = capacity == BUSY_JOB_CAPACITY
+            || self.builder_loads.is_loaded(builder.utilization_percent);
+        let prebuilt_trees = self.prebuilt_queue.iter().filter(|_| builder.is_idle);
         for (index, &UnbuiltTree { seconds, key_index, tree_index, urgent_slice_count }) in
-            trees.enumerate()
+            queue.iter().chain(prebuilt_trees).enumerate()
         {
-            // The other half stays free for a key that turns hot.
-            let kept_capacity = if index < queue.len() { 0 } else { builder.leaf_count / 2 };
+            // The other half of its queue stays free for a key that turns hot.
+            let kept_capacity = match index < queue.len() {
+                true => 0,
+                false => builder.leaf_count.midpoint(held_leaf_count),
+            };
             let key = state.get_key(key_index);
-            let (layout, is_near) =
-                (key.get_layout(), seconds <= BUILD_AHEAD_SECONDS + LEAD_SECONDS);
-            let max_assigned_bytes =
-                if is_near { MAX_URGENT_ASSIGNED_BYTES } else { MAX_ASSIGNED_BYTES };
+            let (layout, is_near) = (key.get_layout(), is_near(seconds));
+            let max_assigned_bytes = match is_near {
+                true => MAX_URGENT_ASSIGNED_BYTES,
+                false if self.unlogged_bytes >= MAX_UNLOGGED_BYTES => 0,
+                false => MAX_ASSIGNED_BYTES,
+            };
             let (tree_id, subtree_count) =
                 (TreeId { key_id: key.identity.id, tree_index }, layout.get_subtrees_per_slice());
             let slice_count = if is_busy { urgent_slice_count } else { layout.get_slice_count() };
@@ -160,10 +190,11 @@ impl TreeWork {
                     return Ok(jobs);
                 }
                 let job_id = TreeJobId { tree_id, first_subtree: slice_index * subtree_count };
+                let is_free = !is_busy && held_leaf_count == 0 && jobs.is_empty();
                 let has_enough_builders = assignments.get(&job_id).is_some_and(|assignment| {
-                    assignment.missing_builder_count == 0
+                    !(assignment.missing_builder_count > 0 || is_free && assignment.is_late(now))
                         || assignment.has_result
-                        || held_jobs.contains(&job_id)
+                        || assignment.builders.contains_key(&builder.connection)
                 });
                 if has_enough_builders || !key.needs_slice(tree_index, slice_index) {
                     continue;
@@ -179,31 +210,37 @@ impl TreeWork {
                         slice_index,
                         renewed_at: now,
                         has_result: false,
-                        is_urgent: slice_index < urgent_slice_count,
+                        builders: BTreeMap::new(),
+                        urgent_at: None,
                         missing_builder_count: lost_slice
                             .map_or(1, |(_, builder_count)| *builder_count),
                     }
                 });
-                assignment.missing_builder_count -= 1;
-                capacity = capacity.saturating_sub(subtree_count * layout.0.subtree_leaf_count());
                 let is_urgent = slice_index < urgent_slice_count;
+                assignment.missing_builder_count =
+                    assignment.missing_builder_count.saturating_sub(1);
+                assignment.builders.insert(builder.connection, is_urgent);
+                assignment.urgent_at = is_urgent.then_some(now);
+                capacity = capacity.saturating_sub(subtree_count * layout.0.subtree_leaf_count());
                 jobs.push(TreeJob { job_id, subtree_count, seed: (&secret).into(), is_urgent });
             }
         }
         Ok(jobs)
     }
 
-    /// Returns what computes the roots of a builder's `nodes`, if their slice is still needed.
+    /// Returns what computes the roots of the `nodes` from `connection`, if their slice is still needed.
     pub fn accept_nodes(
         &mut self,
         now: Duration,
+        connection: ConnectionId,
         job_id: TreeJobId,
         nodes: Bytes,
     ) -> Option<BuiltNodes> {
         let assignment = self.assignments.get_mut(&job_id)?;
+        assignment.builders.remove(&connection);
         let Assignment { layout, identifier, slice_index, has_result, .. } = *assignment;
         (nodes.len() == layout.get_nodes_len() && !has_result).then(|| {
-            assignment.renewed_at = now;
+            (assignment.renewed_at, assignment.urgent_at) = (now, None);
             BuiltNodes { job_id, layout, identifier, slice_index, nodes }
         })
     }
@@ -212,9 +249,16 @@ impl TreeWork {
     pub fn collect_slice(&mut self, uploads: &mut Uploads, job_id: TreeJobId, upload: Bytes) {
         let Some(assignment) = self.assignments.get_mut(&job_id) else { return };
         if !std::mem::replace(&mut assignment.has_result, true) {
+            assignment.builders.clear();
             let tree_index = job_id.tree_id.tree_index;
             uploads.add_slice(assignment.key_index, tree_index, assignment.slice_index, upload);
         }
+    }
+
+    /// Lets the slices that requests need soon pass those that are built long before their use.
+    pub fn sort_uploads(&self, uploads: &mut Uploads) {
+        let trees = self.queue.iter().take_while(|tree| is_near(tree.seconds));
+        uploads.move_trees_ahead(&trees.map(|tree| (tree.key_index, tree.tree_index)).collect());
     }
 
     pub fn plan_prebuilding(
@@ -287,9 +331,22 @@ impl TreeWork {
             !is_lost && is_needed(job_id, assignment.slice_index)
         });
         lost_slices.retain(|job_id, (slice_index, _)| is_needed(job_id, *slice_index));
-        *assigned_bytes =
-            assignments.values().map(|assignment| assignment.layout.get_nodes_len()).sum();
+        let get_len = |assignment: &Assignment| assignment.layout.get_nodes_len();
+        *assigned_bytes = assignments.values().map(get_len).sum();
+        self.unlogged_bytes = assignments.values().filter(|it| it.has_result).map(get_len).sum();
     }
+}
+
+impl Assignment {
+    fn is_late(&self, now: Duration) -> bool {
+        self.urgent_at.is_some_and(|urgent_at| now >= urgent_at + URGENT_JOB_TIMEOUT)
+            && self.builders.len() < MAX_BUILDER_COUNT as usize
+    }
+}
+
+/// Returns whether a tree that is needed in `seconds` is within the ordinary lookahead.
+fn is_near(seconds: u64) -> bool {
+    seconds <= BUILD_AHEAD_SECONDS + LEAD_SECONDS
 }
 
 pub fn skip_leaves(entry: &mut EntryBuilder, tree_id: TreeId, leaves: Range<u32>) {

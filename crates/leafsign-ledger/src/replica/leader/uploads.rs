@@ -3,7 +3,7 @@
 //! Each entry may carry as many bytes of trees as of requests, which is more than those requests
 //! spend. Anything beyond that waits for a window that keeps the commit delay near its minimum.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,8 +16,8 @@ use crate::state::{Decision, KeyIndex, Origin, SliceId};
 
 const MAX_FRAGMENT_BYTES: usize = 32 << 10;
 const MIN_WINDOW_BYTES: usize = 4 << 10;
-/// A link that slows down to 100 kB/s delivers this in little over a second.
-const MAX_WINDOW_BYTES: usize = 128 << 10;
+/// 400,000 leaves a second at a commit delay of 80 ms. The window grows only while it is used.
+const MAX_WINDOW_BYTES: usize = 1 << 20;
 /// The commit delay that trees may add.
 const MAX_ADDED_DELAY: Duration = Duration::from_millis(10);
 
@@ -30,6 +30,8 @@ pub(super) struct Uploads {
     /// With the index of the entry, once it is appended.
     in_flight: VecDeque<(Option<u64>, Permit)>,
     commit_delay: RoundTripEstimator,
+    /// The commits of the last round trip that no later one has undercut, with their times and delays.
+    lowest_delays: VecDeque<(Duration, Duration)>,
 }
 
 #[derive(Clone, Debug)]
@@ -41,9 +43,10 @@ pub(super) enum Subject {
 
 impl Default for Uploads {
     fn default() -> Self {
-        let window = DelayWindow::new(MAX_ADDED_DELAY, MIN_WINDOW_BYTES..=MAX_WINDOW_BYTES);
-        let (queue, in_flight, commit_delay) = Default::default();
-        Self { queue, has_started: false, window, in_flight, commit_delay }
+        let window = DelayWindow::new(MAX_ADDED_DELAY, MIN_WINDOW_BYTES..=MAX_WINDOW_BYTES)
+            .start_at_min_limit();
+        let (queue, in_flight, commit_delay, lowest_delays) = Default::default();
+        Self { queue, has_started: false, window, in_flight, commit_delay, lowest_delays }
     }
 }
 
@@ -72,6 +75,12 @@ impl Uploads {
         }
     }
 
+    /// Moves the slices of `trees` ahead of the other slices that have not started.
+    pub fn move_trees_ahead(&mut self, trees: &BTreeSet<(KeyIndex, u32)>) {
+        let can_wait = |(subject, _): &(Subject, Bytes)| matches!(*subject, Subject::Slice { key_index, tree_index, .. } if !trees.contains(&(key_index, tree_index)));
+        self.queue.make_contiguous()[usize::from(self.has_started)..].sort_by_key(can_wait);
+    }
+
     pub fn get_metrics(&self) -> StageMetrics {
         self.window.get_metrics("upload_bytes", self.queue.len())
     }
@@ -96,13 +105,24 @@ impl Uploads {
             {
                 self.commit_delay.record_sample(delay);
             }
-            self.window
-                .set_target_delay(self.commit_delay.get_base().unwrap_or(delay) + MAX_ADDED_DELAY);
+            let base_delay = self.commit_delay.get_base().unwrap_or(delay);
+            self.window.set_target_delay(base_delay + MAX_ADDED_DELAY);
+            let lowest_delay = self.record_delay(now, delay, base_delay);
             match permit.get_amount() {
                 0 => self.window.cancel(permit),
-                _ => self.window.complete(now, permit),
+                _ => self.window.complete(permit.get_sent_at() + lowest_delay, permit),
             }
         }
+    }
+
+    /// Returns the lowest delay of the last `round_trip`. A queue on a link delays every commit, but a
+    /// slow write of a disk or a store only some, and a smaller window would not shorten those.
+    fn record_delay(&mut self, now: Duration, delay: Duration, round_trip: Duration) -> Duration {
+        let delays = &mut self.lowest_delays;
+        while delays.pop_front_if(|(time, _)| *time + round_trip < now).is_some() {}
+        while delays.pop_back_if(|(_, earlier_delay)| *earlier_delay >= delay).is_some() {}
+        delays.push_back((now, delay));
+        delays[0].1
     }
 
     /// Adds fragments to an entry that has `request_bytes` of requests, and calls `finish_upload`
