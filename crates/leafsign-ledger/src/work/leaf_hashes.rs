@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use leafsign_lms::{Checkpoints, Subtree};
 use leafsign_protocol::{Slot, TreeId, encode, is_mutant};
+use rayon::prelude::*;
 
 use super::jobs::{Job, JobContext, JobOutput, JobQueueKind};
 use super::leaf_output::{LeafOutput, SliceCheck};
@@ -25,8 +26,14 @@ const MAX_REVIEWED_SLICE_COUNT: usize = 8;
 #[derive(Debug)]
 #[cfg_attr(feature = "simulation", derive(Clone))]
 pub enum LeafTask {
-    /// Computes the next slices from `cursor` on that are unchecked in `unchecked` too.
-    Check { cursor: (KeyIndex, u32), unchecked: LeafHashes, postponed: BTreeSet<SliceId> },
+    /// Computes the next slices from `cursor` on that are unchecked in `unchecked` too. If none is due,
+    /// a ledger that `is_idle` takes those that were built in advance.
+    Check {
+        cursor: (KeyIndex, u32),
+        unchecked: LeafHashes,
+        postponed: BTreeSet<SliceId>,
+        is_idle: bool,
+    },
     /// Finds the next unchecked slices from `cursor` on that this replica lacks. The first review of a pass
     /// also removes the files of the released trees.
     Review { cursor: (KeyIndex, u32) },
@@ -52,11 +59,16 @@ impl LeafTask {
         let state = state.clone();
         Job::new(self.get_queue_kind(), move |context| {
             Ok(JobOutput::Leaves(match self {
-                Self::Check { cursor, unchecked, postponed } => {
+                Self::Check { cursor, unchecked, postponed, is_idle } => {
                     let is_selectable =
                         |it: &SliceId| unchecked.is_unchecked(*it) && !postponed.contains(it);
-                    let slices = select_due_slices(&state, cursor, is_selectable).into_iter();
-                    let checks = slices.map(|it| Ok((it, check_slice(&state, context, it)?)));
+                    let mut slices = select_due_slices(&state, cursor, false, is_selectable);
+                    if slices.is_empty() && is_idle {
+                        slices = select_due_slices(&state, cursor, true, is_selectable);
+                    }
+                    let checks = slices
+                        .into_iter()
+                        .map(|it| Ok((it, check_slice(&state, context, it, is_idle)?)));
                     LeafOutput::Checked(checks.collect::<Result<_, ReplicaError>>()?)
                 }
                 Self::Review { cursor } => review_files(&state, context, cursor)?,
@@ -76,10 +88,12 @@ impl LeafTask {
 
 /// Returns the first slices from `cursor` on, and then from the first key on, whose leaves are reserved.
 /// So a key's next leaves are normally checked before they sign, and an unused key costs nothing.
-/// The slices of a retired key are all due.
+/// The slices of a retired key are all due, and with `includes_prebuilt` those of the trees that a key builds
+/// in advance.
 fn select_due_slices(
     state: &LedgerState,
     mut cursor: (KeyIndex, u32),
+    includes_prebuilt: bool,
     is_selectable: impl Fn(&SliceId) -> bool,
 ) -> Vec<SliceId> {
     let (mut selected, mut leaf_count, mut can_wrap) =
@@ -94,18 +108,22 @@ fn select_due_slices(
         };
         let SliceId { key_index, tree_index, .. } = slices[0];
         let key = state.get_key(key_index);
-        if u64::from(tree_index) >= key.first_uncertified && !key.is_retired() {
+        let is_prebuilt = includes_prebuilt
+            && key.trees.contains_key(&tree_index)
+            && key.get_prebuilt_leaves(state.header.clock.wall_time_ms) > key.get_tree_len();
+        if u64::from(tree_index) >= key.first_uncertified && !key.is_retired() && !is_prebuilt {
             cursor = (KeyIndex(key_index.0 + 1), 0);
             continue;
         }
         cursor = (key_index, tree_index + 1);
         for slice in slices.into_iter().filter(&is_selectable) {
             let leaves = state.get_slice_leaves(slice);
-            let cost = match leaves.start < key.leaves.ceiling.max(key.leaves.frontier) {
-                _ if state.is_slice_unusable(slice) => UNUSABLE_SLICE_COST,
-                true => leaves.end - leaves.start,
-                false => continue,
-            };
+            let cost =
+                match is_prebuilt || leaves.start < key.leaves.ceiling.max(key.leaves.frontier) {
+                    _ if state.is_slice_unusable(slice) => UNUSABLE_SLICE_COST,
+                    true => leaves.end - leaves.start,
+                    false => continue,
+                };
             if leaf_count < MAX_CHECKED_LEAF_COUNT {
                 selected.push(slice);
                 leaf_count += cost;
@@ -119,25 +137,44 @@ fn check_slice(
     state: &LedgerState,
     context: &JobContext,
     slice: SliceId,
+    is_idle: bool,
 ) -> Result<SliceCheck, ReplicaError> {
-    // A tree that was skipped without a certificate has signed nothing, like an unusable slice.
-    let source = TreeSource::from_certified(state, slice.key_index, slice.tree_index);
-    let Some(source) = source.filter(|_| !state.is_slice_unusable(slice)) else {
+    if state.is_slice_unusable(slice) {
         return Ok(SliceCheck::Reproduced);
-    };
+    }
+    let SliceId { key_index, tree_index, slice_index } = slice;
+    let source = TreeSource::from_certified(state, key_index, tree_index);
     let check_subtrees = || {
-        let Some(tree) = source.open_tree(context)? else { return Ok(SliceCheck::Reproduced) };
+        let tree = match &source {
+            Some(source) => source.open_tree(context)?,
+            None if u64::from(tree_index) < state.get_key(key_index).first_uncertified => None,
+            None => StoredTree::from_state(state, key_index, tree_index),
+        };
+        // A tree that was skipped without a certificate has signed nothing, like an unusable slice.
+        let Some(tree) = tree else { return Ok(SliceCheck::Reproduced) };
         let secret = context.key_encryption_key.derive_signing_tree(&tree.key, tree.tree_index)?;
         let (layout, node_len) =
             (SliceLayout(secret.params()), secret.params().hash().output_len());
         let (reader, subtrees) =
-            (tree.create_reader(context, &secret), layout.locate_subtrees(slice.slice_index));
-        let nodes = tree.read_material(context)?.summary_nodes;
-        let roots = &nodes[subtrees.start as usize * node_len..subtrees.end as usize * node_len];
+            (tree.create_reader(context, &secret), layout.locate_subtrees(slice_index));
+        let roots = match source {
+            Some(_) => tree.read_material(context)?.summary_nodes
+                [subtrees.start as usize * node_len..subtrees.end as usize * node_len]
+                .to_vec(),
+            None => reader.read_root_record(slice_index)?,
+        };
         let compute = |index| Subtree::compute(&secret, index, Checkpoints::None);
-        let compute_all = || Vec::from_iter(subtrees.clone().map(compute));
         // The pool's threads have the lowest priority, so they must take no lock that the applier needs.
-        let all = if context.is_parallel { rayon::scope(|_| compute_all()) } else { compute_all() };
+        let all: Vec<_> = if context.is_parallel {
+            let thread_count = if is_idle { rayon::current_num_threads().div_ceil(2) } else { 1 };
+            let chunks = Vec::from_iter(subtrees.clone());
+            let chunks = chunks.par_chunks(subtrees.len().div_ceil(thread_count));
+            rayon::scope(|_| {
+                chunks.flat_map_iter(|chunk| chunk.iter().copied().map(compute)).collect()
+            })
+        } else {
+            subtrees.clone().map(compute).collect()
+        };
         for (computed, root) in all.iter().zip(roots.chunks(node_len)) {
             let index = computed.index();
             if computed.root() == root || is_mutant!(ReleasesFaultyLeafHashes) {

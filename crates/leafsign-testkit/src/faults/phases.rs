@@ -76,17 +76,21 @@ pub fn run_building(config: RunConfig, duration: Duration, leaf_count: u64) -> R
 }
 
 impl FaultRun {
+    /// Returns the CPU time of all replicas, and of all signers.
+    pub(super) fn read_cpu_seconds(&self) -> [f64; 2] {
+        let read_seconds = |node: &Node| node.read_cpu_time().unwrap().as_secs_f64();
+        [&self.cluster.ledgers, &self.cluster.signers].map(|it| it.iter().map(read_seconds).sum())
+    }
+
     /// Runs `phase`, and prints the CPU time that the nodes have used meanwhile, and the steps of each
     /// replica and of each region's first signer.
     fn profile_phase(&self, phase: impl FnOnce()) {
         let (ledgers, signers) = (&self.cluster.ledgers, &self.cluster.signers);
-        let read_seconds = |node: &Node| node.read_cpu_time().unwrap().as_secs_f64();
-        let read_totals = || [ledgers, signers].map(|it| it.iter().map(read_seconds).sum::<f64>());
         let nodes = Vec::from_iter(ledgers.iter().chain(&signers[..REGIONS.len()]));
         let samples = Vec::from_iter(nodes.iter().map(|node| StepSample::fetch(node)));
-        let (started_at, start_totals) = (Instant::now(), read_totals());
+        let (started_at, start_totals) = (Instant::now(), self.read_cpu_seconds());
         phase();
-        let (seconds, end_totals) = (started_at.elapsed().as_secs_f64(), read_totals());
+        let (seconds, end_totals) = (started_at.elapsed().as_secs_f64(), self.read_cpu_seconds());
         let [replica_cores, signer_cores] =
             [0, 1].map(|index| (end_totals[index] - start_totals[index]) / seconds);
         println!("cores in use: replicas {replica_cores:.2}, signers {signer_cores:.2}");

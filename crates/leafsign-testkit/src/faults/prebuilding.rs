@@ -9,6 +9,9 @@ use super::FaultRun;
 
 const SAMPLE_COUNT: u32 = 100_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The cluster is idle once its nodes use no more than this for one period.
+const MAX_IDLE_CORES: f64 = 0.7;
+const IDLE_PERIOD: Duration = Duration::from_secs(2);
 
 impl FaultRun {
     pub(super) fn announce_leaves(&self, key_name: &str, leaf_count: u64) {
@@ -41,13 +44,21 @@ impl FaultRun {
         while self.list_keys().iter().any(|key| key.built_leaves < key.prebuilt_leaves) {
             std::thread::sleep(POLL_INTERVAL);
         }
-        // A margin for the lookahead follows.
-        let count_built = || self.list_keys().iter().map(|key| key.built_leaves).sum::<u64>();
-        let mut built_count = 0;
-        while std::mem::replace(&mut built_count, count_built()) < built_count {
-            std::thread::sleep(4 * POLL_INTERVAL);
+        // A margin for the lookahead follows, and then the leader's checks.
+        let read_total = || self.read_cpu_seconds().iter().sum::<f64>();
+        let mut cpu_seconds = 0.0;
+        while std::mem::replace(&mut cpu_seconds, read_total())
+            + MAX_IDLE_CORES * IDLE_PERIOD.as_secs_f64()
+            < cpu_seconds
+        {
+            std::thread::sleep(IDLE_PERIOD);
         }
-        let seconds = started_at.elapsed().as_secs_f64();
-        eprintln!("{built_count} leaves are built in advance, after {seconds:.0} s");
+        let built_count: u64 = self.list_keys().iter().map(|key| key.built_leaves).sum();
+        let (seconds, [replica_seconds, signer_seconds]) =
+            (started_at.elapsed().as_secs_f64(), self.read_cpu_seconds());
+        eprintln!(
+            "{built_count} leaves are built in advance, after {seconds:.0} s; CPU seconds so far: replicas \
+             {replica_seconds:.0}, signers {signer_seconds:.0}"
+        );
     }
 }

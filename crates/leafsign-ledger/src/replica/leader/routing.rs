@@ -159,7 +159,7 @@ impl Leader {
 
     /// Returns the next check of built slices, if one is due. [`Self::finish_leaf_check`] must follow.
     pub fn start_leaf_check(&mut self, archive_len: u64) -> Option<LeafTask> {
-        self.leaf_checks.start_job(&self.entry, archive_len)
+        self.leaf_checks.start_job(&self.entry, archive_len, self.trees.is_prebuilding())
     }
 
     pub fn finish_leaf_check(&mut self, checks: Vec<(SliceId, SliceCheck)>) {

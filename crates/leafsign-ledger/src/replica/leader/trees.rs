@@ -112,6 +112,10 @@ impl TreeWork {
         self.active_keys.insert(key_index);
     }
 
+    pub fn is_prebuilding(&self) -> bool {
+        !self.prebuilt_queue.is_empty()
+    }
+
     pub fn get_metrics(&self) -> StageMetrics {
         StageMetrics {
             name: "build_bytes",
