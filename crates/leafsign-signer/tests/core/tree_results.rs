@@ -73,7 +73,10 @@ fn builds_on_every_core_until_requests_arrive_and_ends_an_unneeded_job() {
     let mut harness = Harness::start_with_tree(15, None);
     harness.replicas[1..].iter_mut().for_each(|replica| replica.readiness = None);
     harness.advance_ms(1000);
-    issue_job(&mut harness, 0, true);
+    let first_subtrees = [0, 32, 64, 96, 128];
+    first_subtrees
+        .into_iter()
+        .for_each(|first_subtree| issue_job(&mut harness, first_subtree, true));
     let slices = std::mem::take(&mut harness.jobs);
     assert!(slices.len() > 1 && slices.iter().all(|(_, it)| *it == Priority::IdleBuild));
 
@@ -82,7 +85,7 @@ fn builds_on_every_core_until_requests_arrive_and_ends_an_unneeded_job() {
     harness.handle_input(Input::JobFinished(outputs.next().unwrap()));
     assert!(matches!(std::mem::take(&mut harness.jobs)[..], [(_, Priority::Build)]));
 
-    harness.unneeded_jobs = vec![create_job_id(0)];
+    harness.unneeded_jobs = first_subtrees.map(create_job_id).into();
     assert_eq!(list_held_jobs(&mut harness), [0; 0]);
     outputs.for_each(|output| harness.handle_input(Input::JobFinished(output)));
     assert!(harness.jobs.is_empty());

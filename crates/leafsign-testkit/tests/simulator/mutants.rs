@@ -204,7 +204,9 @@ fn catches_a_certificate_above_the_ceiling() {
     settings.timing.checkpoint_interval_ms = 200;
     assert_caught(Mutant::CertifiesAboveCeiling, Property::LeafUniqueness, settings, |world| {
         // Two histories build the same trees after the backup, and one builder is faulty.
-        world.inject_fault(Fault::WithholdTreeJobs { duration_ms: 1000 });
+        for replica in list_replicas(world) {
+            world.set_bulk_delay(NodeId::Signer(0), replica, 1000);
+        }
         world.inject_fault(Fault::CorruptTreeJobs { percent: 100 });
         create_key(world, "late", "h10w2/h5w2")?;
         world.run_for(400)?;

@@ -1,7 +1,8 @@
 //! The leaf hashes outside the archive: their deletion, their loss, and those of a faulty builder.
 
+use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::mutants::Mutant;
-use leafsign_testkit::simulator::{Property, StalledWorkers};
+use leafsign_testkit::simulator::{Property, StalledWorkers, create_key_request};
 
 use super::certificates::{KEY, TREE_LEN, assert_retries, sign_in_faulty_trees, sign_with_new_key};
 use super::*;
@@ -31,6 +32,29 @@ fn deletes_the_hashes_of_spent_trees_and_answers_their_retries() {
             assert_eq!(tree_indexes.first(), Some(&5), "{tree_indexes:?}");
         }
         assert_retries(world, &requests)
+    });
+}
+
+/// Only a checked tree's file is deleted, and the leader cannot check while the leaves are spent.
+#[test]
+fn checks_prebuilt_trees_before_their_use() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        let mut request = create_key_request(KEY, "h10w2/h5w2", 10);
+        if let AdminRequest::CreateKey(spec) = &mut request {
+            spec.prebuilt_leaves = Some(40 * TREE_LEN as u64);
+        }
+        world.call_signer(0, Request::Admin(request), 10_000)?;
+        world.run_for(20_000)?;
+        let (slots, workers) = (world.list_slots(), StalledWorkers::IdleJobs);
+        world.inject_fault(Fault::StallWorkers { slots, workers, duration_ms: FAULT_DURATION_MS });
+        for _ in 0..=20 * TREE_LEN {
+            assert!(try_sign_with_key_within(world, KEY, 60_000)?);
+        }
+        world.run_for(OBSERVATION_MS)?;
+        for tree_indexes in list_trees(world)? {
+            assert_eq!(tree_indexes.first(), Some(&20), "{tree_indexes:?}");
+        }
+        Ok(())
     });
 }
 
