@@ -28,9 +28,11 @@ fn builds_announced_leaves_through_a_failover_and_a_restore_skips_none_of_them()
         200_000
     );
     fixture.cluster.get_ledger(fixture.cluster.wait_for_leader()).restart();
-    wait_for_built_leaves(&fixture, 200_000);
+    // The margin is one tree, and 8 s at the key's `max_rate`.
+    let expected_count = 200_000 + TREE_LEN + 8 * 1000;
+    wait_for_built_leaves(&fixture, expected_count);
     let status = fixture.get_status();
-    assert!(status.built_leaves < 200_000 + 3 * TREE_LEN, "{status:?}");
+    assert!(status.built_leaves < expected_count + 3 * TREE_LEN, "{status:?}");
     let text = fixture.run_shell("leafsign key status key");
     assert!(text.contains("at the peak of") && text.contains("200,000 (fixed)"), "{text}");
 
