@@ -215,6 +215,8 @@ pub enum OperatorReply {
     Links(Vec<LinkStatus>),
     /// The highest state of any of the ranges.
     RangeState(RangeState),
+    /// Like `Chunk`, but a peer's next entries wait for it. From wire version 7 on.
+    UrgentChunk(Bytes),
 }
 
 /// Whether a replica has records in a range of the archive.

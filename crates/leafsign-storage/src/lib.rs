@@ -24,8 +24,8 @@ pub use archive::{
     BlockLayout, CachedIdHash, Completion, EVENT_BLOB_KIND, Fetch, FetchLimits, FetchResult,
     HistoryHash, HistoryRequest, IndexCheck, IndexCheckStep, IndexFileVerifier, IndexListing,
     InstalledHashes, ListedFile, LostRequests, MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN, MissingRanges,
-    PartialCopy, PlannedLookup, RecordSource, ScrubCursor, SearchFilter, SourceRepair, TermHasher,
-    compute_block_hash, get_whole_records_len, has_placeholder, is_placeholder_frame,
+    PageProbe, PartialCopy, PlannedLookup, RecordSource, ScrubCursor, SearchFilter, SourceRepair,
+    TermHasher, compute_block_hash, get_whole_records_len, has_placeholder, is_placeholder_frame,
     parse_records_at, skip_records, starts_with_record, verify_received_records,
 };
 pub use document::{

@@ -125,6 +125,9 @@ impl BackupHistory {
             HistoryRequest::Listing { end, suspect_id, .. } => {
                 Ok(encode(&self.list_index(*end, *suspect_id)?).into())
             }
+            HistoryRequest::Excerpts(_) => {
+                Err(StorageError::InvalidArgument("a backup supplies no excerpts".into()))
+            }
             HistoryRequest::IndexBytes(ranges) => {
                 let index = self.get_index()?;
                 let read_range = |(id, range): &(u64, Range<u64>)| {

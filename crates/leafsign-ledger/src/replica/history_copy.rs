@@ -30,6 +30,8 @@ pub struct HistoryCopy {
     has_record_failure: bool,
     /// Another source's index replaces all of this one's, so only a lasting failure selects the next.
     index_source: Option<Slot>,
+    /// The source that the running job may request excerpts from.
+    excerpt_source: Option<Slot>,
     /// The first and the latest failure of `index_source` since it last supplied bytes.
     index_failures: Option<Range<Duration>>,
     /// By sequence.
@@ -57,6 +59,9 @@ pub struct HistoryCopy {
 pub struct HistorySource {
     pub slot: Slot,
     pub round_trip: Duration,
+    /// Whether it answers [`HistoryRequest::Excerpts`].
+    pub has_excerpts: bool,
+    pub is_leader: bool,
 }
 
 #[derive(Debug)]
@@ -89,6 +94,7 @@ impl HistoryCopy {
             record_source: None,
             has_record_failure: false,
             index_source: copy.and_then(|copy| copy.index_source),
+            excerpt_source: None,
             index_failures: None,
             requests: BTreeMap::new(),
             next_sequence: entropy.rotate_left(32) >> 1,
@@ -148,9 +154,10 @@ impl HistoryCopy {
         let is_due = !self.results.is_empty() || (self.copy.is_some() && now >= self.job_due_at);
         if is_due && !self.is_job_running {
             (self.is_job_running, self.job_due_at) = (true, now + MAINTENANCE_INTERVAL);
-            let (results, limits) = (std::mem::take(&mut self.results), self.get_limits(now));
-            let has_source = sources.iter().any(|source| Some(source.slot) == self.index_source);
-            let limits = (has_source && now >= self.retry_at).then_some(limits);
+            let source = sources.iter().find(|source| Some(source.slot) == self.index_source);
+            self.excerpt_source = source.filter(|it| it.has_excerpts).map(|it| it.slot);
+            let limits = (source.is_some() && now >= self.retry_at).then(|| self.get_limits(now));
+            let results = std::mem::take(&mut self.results);
             events.push(HistoryEvent::Exchange { results, limits });
         }
         if self.is_applier_outdated && !self.is_applier_resuming {
@@ -192,7 +199,7 @@ impl HistoryCopy {
         let SentRequest { source, fetch: Fetch { request, is_background }, permit } = request;
         self.last_reply = (now, self.last_reply.1.max(permit.get_sent_at()));
         self.windows[usize::from(is_background)].complete(now, permit);
-        if matches!(request, HistoryRequest::IndexBytes(_)) {
+        if matches!(request, HistoryRequest::IndexBytes(_) | HistoryRequest::Excerpts(_)) {
             self.index_failures = None;
         }
         self.results.push(FetchResult { request, reply: Some((source, bytes)) });
@@ -241,8 +248,12 @@ impl HistoryCopy {
         if let Some(source) = record_source {
             self.windows[1].set_target_delay(source.round_trip + BACKGROUND_QUEUE_DELAY);
         }
+        if self.index_source.is_none() {
+            // Each new request costs the source a read, and the loss of the leader needs this replica at once.
+            self.index_source = sources.iter().min_by_key(|it| it.is_leader).map(|it| it.slot);
+        }
         // After a restart, the adopted index's source may not have been heard yet.
-        if self.index_source.is_none() || now >= self.started_at + NODE_TIMEOUT {
+        if now >= self.started_at + NODE_TIMEOUT {
             let has_failed = self.index_failures.take_if(|it| it.end >= it.start + NODE_TIMEOUT);
             let source = select_source(self.index_source, has_failed.is_some());
             self.index_source = source.map(|source| source.slot).or(self.index_source);
@@ -259,19 +270,20 @@ impl HistoryCopy {
         };
         let background_len =
             window_len.next_multiple_of(MAX_CHUNK_LEN as u64).min(paced_len as u64);
-        FetchLimits { demanded_len, background_len }
+        FetchLimits { demanded_len, background_len, allows_excerpts: self.excerpt_source.is_some() }
     }
 
     fn send_request(&mut self, now: Duration, fetch: Fetch) -> Option<HistoryEvent> {
         let source = match fetch.request {
             HistoryRequest::Records { .. } => self.record_source,
+            HistoryRequest::Excerpts(_) => self.excerpt_source,
             _ => self.index_source,
         };
         let Some(source) = source else {
             self.results.push(FetchResult { request: fetch.request, reply: None });
             return None;
         };
-        let len = fetch.request.find_reply_len().unwrap_or(MAX_CHUNK_LEN as u64);
+        let len = fetch.request.estimate_reply_len();
         if fetch.is_background {
             let duration = Duration::from_secs_f64(len as f64 / self.max_bytes_per_second as f64);
             self.paced_until = self.paced_until.max(now) + duration;

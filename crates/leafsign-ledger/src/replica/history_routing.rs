@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leafsign_protocol::operator::{CatchUpStatus, OperatorReply, OperatorReplyFrame};
+use leafsign_protocol::operator::{CatchUpStatus, OperatorReply, OperatorReplyFrame, Role};
 use leafsign_protocol::{Address, Priority, Slot};
 
 use super::history_copy::{HistoryEvent, HistorySource};
@@ -59,7 +59,7 @@ impl Replica {
 
     pub(super) fn handle_history_reply(&mut self, frame: OperatorReplyFrame) {
         let bytes = match frame.result {
-            Ok(OperatorReply::Chunk(bytes)) => Some(bytes),
+            Ok(OperatorReply::Chunk(bytes) | OperatorReply::UrgentChunk(bytes)) => Some(bytes),
             _ => None,
         };
         self.history_copy.handle_reply(self.now.monotonic, frame.sequence, bytes);
@@ -100,10 +100,24 @@ impl Replica {
             peers.retain(|peer| !peer.is_partial());
         }
         let sources = peers.into_iter().map(|peer| HistorySource {
+            // Cluster version 6 came with wire version 7. A partial peer would fetch the pages.
+            has_excerpts: !peer.is_partial()
+                && peer
+                    .get_status()
+                    .version
+                    .max_cluster_version
+                    .min(self.config.max_cluster_version)
+                    >= 6,
+            is_leader: peer.get_status().role == Role::Leader,
             slot: peer.get_slot(),
             round_trip: Duration::from_micros(peer.round_trip_us.unwrap_or(0)),
         });
-        let backup = HistorySource { slot: self.config.slot, round_trip: BACKUP_READ_DELAY };
+        let backup = HistorySource {
+            slot: self.config.slot,
+            round_trip: BACKUP_READ_DELAY,
+            has_excerpts: false,
+            is_leader: false,
+        };
         has_backup.then_some(backup).into_iter().chain(sources).collect()
     }
 

@@ -19,6 +19,7 @@ use super::jobs::{
 use super::key_rates::KeySampler;
 use super::leaf_hashes::LeafTask;
 use super::leaf_output::LeafOutput;
+use super::lookahead::EntryDemands;
 use super::snapshot::{AppliedSummary, Snapshot};
 use crate::consensus::Entry;
 use crate::disk::{CopyProgress, read_checkpoint, return_copied_segments};
@@ -131,6 +132,7 @@ pub struct Applier {
     /// Whether `blocked_tasks` wait for a fetch, and not for a repair.
     awaits_fetch: bool,
     pub(super) decoded_entries: DecodedEntries,
+    pub(super) entry_demands: EntryDemands,
     slot: Slot,
     key_sampler: KeySampler,
     /// Bytes of the entries since the last checkpoint, and the archive's length at that checkpoint.
@@ -180,6 +182,7 @@ impl Applier {
             needs_whole_copy: false,
             awaits_fetch: false,
             decoded_entries: DecodedEntries::default(),
+            entry_demands: EntryDemands::default(),
             slot,
             key_sampler,
             unsaved: (0, archive_len),
@@ -306,20 +309,20 @@ impl Applier {
             _ if !self.blocked_tasks.is_empty() => {
                 if self.awaits_fetch {
                     self.demand_lookups(&task)?;
-                    outputs.push(Completion::AwaitingFetch.into());
+                    report_awaited_fetch(outputs);
                 }
                 self.blocked_tasks.push_back(task)
             }
             _ => {
                 if let Some(rest) = self.try_task(task, outputs)? {
                     if self.awaits_fetch {
+                        self.entry_demands.restart_at(self.state.history.get_next_index());
                         self.demand_lookups(&rest)?;
+                        report_awaited_fetch(outputs);
+                    } else {
+                        outputs.push(Completion::Blocked(true).into());
                     }
                     self.blocked_tasks.push_back(rest);
-                    outputs.push(match self.awaits_fetch {
-                        true => Completion::AwaitingFetch.into(),
-                        false => Completion::Blocked(true).into(),
-                    });
                 }
             }
         }
@@ -429,7 +432,7 @@ impl Applier {
     pub(super) fn adopt_state(&mut self) -> Result<(), ReplicaError> {
         (self.key_sampler, self.unsaved) = (KeySampler::new(&self.state), (0, self.archive_len));
         self.blocked_marks.clear();
-        self.decoded_entries = DecodedEntries::default();
+        (self.decoded_entries, self.entry_demands) = Default::default();
         self.state.audit_head.set_hasher(self.context.is_parallel.then(AuditHasher::start));
         self.check_state()
     }
@@ -560,6 +563,12 @@ impl Applier {
             Read::Status { recipient, status } => Some(self.describe_replica(recipient, status)),
         })
     }
+}
+
+/// One report covers consecutive waiting tasks.
+fn report_awaited_fetch(outputs: &mut Vec<ApplyOutput>) {
+    let is_reported = matches!(outputs.last(), Some(ApplyOutput::Completion(it)) if matches!(**it, Completion::AwaitingFetch));
+    outputs.extend((!is_reported).then(|| Completion::AwaitingFetch.into()));
 }
 
 impl From<Completion> for ApplyOutput {

@@ -9,33 +9,56 @@ use crate::consensus::Entry;
 use crate::state::Batch;
 use crate::storage::TermHasher;
 
-/// A full one takes about 150 KB.
-const MAX_DECODED_COUNT: usize = 64;
+/// The encoded bytes of the entries. Their batches take about 2.5 times as much.
+const MAX_DECODED_LEN: usize = 4 << 20;
+/// What an entry counts as at least.
+const MIN_ENTRY_LEN: usize = 1 << 10;
 
 pub struct DecodedEntry {
     pub(super) mark: Mark,
     pub(super) batch: Batch,
+    /// Its share of [`MAX_DECODED_LEN`].
+    len: usize,
 }
 
 /// By index. They need not be committed, so only an equal mark selects one.
 #[derive(Default)]
-pub(super) struct DecodedEntries(BTreeMap<u64, DecodedEntry>);
+pub(super) struct DecodedEntries {
+    entries: BTreeMap<u64, DecodedEntry>,
+    len: usize,
+}
 
 impl DecodedEntry {
     /// Returns `None` for an entry without a valid batch. The applier reports that once it is committed.
     pub fn decode(entry: &Entry, max_version: u32, hasher: &TermHasher) -> Option<Self> {
         let batch = decode_batch(entry, max_version, hasher).ok()??;
-        Some(Self { mark: entry.mark, batch })
+        Some(Self { mark: entry.mark, batch, len: entry.bytes.len().max(MIN_ENTRY_LEN) })
     }
 }
 
 impl DecodedEntries {
     pub fn has_room(&self) -> bool {
-        self.0.len() < MAX_DECODED_COUNT
+        self.len < MAX_DECODED_LEN
     }
 
     pub fn insert_entry(&mut self, decoded: DecodedEntry) {
-        self.0.insert(decoded.mark.position.index, decoded);
+        self.len += decoded.len;
+        let replaced = self.entries.insert(decoded.mark.position.index, decoded);
+        self.len -= replaced.map_or(0, |it| it.len);
+    }
+
+    /// Returns the batch of `entry` if it is valid, and keeps it even without room.
+    pub fn load_batch(
+        &mut self,
+        entry: &Entry,
+        max_version: u32,
+        hasher: &TermHasher,
+    ) -> Option<&Batch> {
+        let index = entry.mark.position.index;
+        if self.entries.get(&index).is_none_or(|decoded| decoded.mark != entry.mark) {
+            self.insert_entry(DecodedEntry::decode(entry, max_version, hasher)?);
+        }
+        Some(&self.entries[&index].batch)
     }
 
     /// Returns the batch of `entry`, and removes those up to its index.
@@ -45,7 +68,8 @@ impl DecodedEntries {
         max_version: u32,
         hasher: &TermHasher,
     ) -> Result<Option<Batch>, ReplicaError> {
-        let reached = self.0.extract_if(..=entry.mark.position.index, |_, _| true).last();
+        let reached = self.entries.extract_if(..=entry.mark.position.index, |_, _| true);
+        let reached = reached.inspect(|(_, decoded)| self.len -= decoded.len).last();
         match reached.filter(|(_, decoded)| decoded.mark == entry.mark) {
             Some((_, decoded)) => Ok(Some(decoded.batch)),
             None => decode_batch(entry, max_version, hasher),
@@ -81,8 +105,9 @@ mod tests {
         let [replaced, committed] = [2, 3].map(|time_ms| create_entry(Some(&first), time_ms));
         let hasher = TermHasher::new(&[0; 16]);
         let decode = |entry| DecodedEntry::decode(entry, CLUSTER_VERSION, &hasher).unwrap();
-        let mut entries = DecodedEntries([(0, decode(&first)), (1, decode(&replaced))].into());
+        let mut entries = DecodedEntries::default();
+        [&first, &replaced].into_iter().for_each(|entry| entries.insert_entry(decode(entry)));
         let batch = entries.take_batch(&committed, CLUSTER_VERSION, &hasher).unwrap().unwrap();
-        assert_eq!((batch.wall_time_ms, entries.0.len()), (3, 0));
+        assert_eq!((batch.wall_time_ms, entries.entries.len(), entries.len), (3, 0, 0));
     }
 }

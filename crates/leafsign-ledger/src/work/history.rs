@@ -3,11 +3,11 @@
 use leafsign_protocol::operator::{Checkpoint, OperatorError, OperatorReply};
 
 use super::Completion;
-use super::applier::{Applier, ApplyTask};
+use super::applier::Applier;
 use super::jobs::{Caller, ExchangeResult, Job, JobOutput, JobQueueKind};
 use crate::ReplicaError;
 use crate::disk::list_renamed_files;
-use crate::state::{Batch, Decision, LedgerState};
+use crate::state::LedgerState;
 use crate::storage::{FetchLimits, FetchResult, HistoryRequest, StorageError};
 
 impl Applier {
@@ -33,24 +33,6 @@ impl Applier {
         self.replace_state(Some(checkpoint))
     }
 
-    /// Makes the archive fetch what the checks of a waiting `task` will read. Otherwise each entry
-    /// would take its own round trips.
-    pub(super) fn demand_lookups(&mut self, task: &ApplyTask) -> Result<(), ReplicaError> {
-        let ApplyTask::Apply(entries) = task else { return Ok(()) };
-        for entry in entries {
-            let Some(batch) = Batch::decode(entry.get_payload(), self.max_version)? else {
-                continue;
-            };
-            let items = batch.decisions.iter().flat_map(|decision| match decision {
-                Decision::Sign(batch) => &batch.items[..],
-                _ => &[],
-            });
-            let bindings = items.filter(|item| item.verdict.get_new_leaf().is_some());
-            self.state.prepare_lookups(bindings, &mut self.archive)?;
-        }
-        Ok(())
-    }
-
     /// Reads bytes of the archive or of its index, if this history has the request's mark.
     pub(super) fn read_history(
         &mut self,
@@ -64,6 +46,9 @@ impl Applier {
         let install_count = self.install_count;
         Ok(Job::new(JobQueueKind::Export, move |context| {
             let result = match has_mark.then(|| context.get_archive().read_history(&request)) {
+                Some(Ok(bytes)) if matches!(request, HistoryRequest::Excerpts(_)) => {
+                    Ok(OperatorReply::UrgentChunk(bytes.into()))
+                }
                 Some(Ok(bytes)) => Ok(OperatorReply::Chunk(bytes.into())),
                 Some(Err(error @ StorageError::Io { .. })) => return Err(error.into()),
                 Some(Err(error)) => Err(error.to_string()),

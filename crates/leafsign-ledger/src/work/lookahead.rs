@@ -1,11 +1,38 @@
 //! What the applier does for a task before its turn: it keeps a decoded entry, and starts the disk reads
-//! for the requests of an entry or of a lookup. None of it changes a result.
+//! and the fetches for the requests of an entry or of a lookup. None of it changes a result.
+
+use std::collections::BTreeSet;
 
 use super::applier::{Applier, ApplyTask};
 use super::decoded_entries::DecodedEntry;
 use crate::ReplicaError;
-use crate::state::{Decision, SignItem, Verdict};
+use crate::state::{Batch, Decision, SignItem, Verdict};
 use crate::storage::TermHasher;
+
+/// Of the entries that wait for a fetch, the first ones with this many requests demand theirs. Over a round
+/// trip of 140 ms, that allows 100,000 requests a second.
+const MAX_DEMANDING_COUNT: usize = 16 << 10;
+
+/// The demands of the entries that wait for a fetch.
+#[derive(Default)]
+pub(super) struct EntryDemands {
+    /// Of the waiting entries that were visited since the first one was tried.
+    request_count: usize,
+    /// The entries whose lookups need no further fetch.
+    finished_indexes: BTreeSet<u64>,
+}
+
+impl EntryDemands {
+    /// Call it when the entry at `index`, or a task before it, has to wait.
+    pub fn restart_at(&mut self, index: u64) {
+        self.request_count = 0;
+        self.finished_indexes = match self.finished_indexes.contains(&index) {
+            // What it had fetched is gone, as after the adoption of another index.
+            true => BTreeSet::new(),
+            false => self.finished_indexes.split_off(&index),
+        };
+    }
+}
 
 /// An outdated value costs only time.
 #[derive(Clone, Copy)]
@@ -33,11 +60,7 @@ impl Applier {
         if decoded.mark.position.index < self.state.history.get_next_index() {
             return Ok(());
         }
-        let items = decoded.batch.decisions.iter().flat_map(|decision| match decision {
-            Decision::Sign(batch) => batch.items.as_slice(),
-            _ => &[],
-        });
-        self.start_lookups(items.filter(|item| item.verdict.get_new_leaf().is_some()))?;
+        self.start_lookups(list_bindings(&decoded.batch))?;
         self.decoded_entries.insert_entry(decoded);
         Ok(())
     }
@@ -54,6 +77,29 @@ impl Applier {
         self.start_lookups(items.filter(|item| !matches!(item.verdict, Verdict::Refuse(_))))
     }
 
+    /// Makes the archive fetch what the checks of a waiting `task` will read. Otherwise each entry
+    /// would take its own round trips. Call it for the waiting tasks in order.
+    pub(super) fn demand_lookups(&mut self, task: &ApplyTask) -> Result<(), ReplicaError> {
+        let ApplyTask::Apply(entries) = task else { return Ok(()) };
+        let (hasher, demands) = (self.archive.get_term_hasher(), &mut self.entry_demands);
+        for entry in entries {
+            if demands.request_count >= MAX_DEMANDING_COUNT {
+                break;
+            }
+            let batch = self.decoded_entries.load_batch(entry, self.max_version, &hasher);
+            let Some(bindings) = batch.map(list_bindings) else { continue };
+            // Each kilobyte counts too, which bounds the memory of the decoded entries.
+            demands.request_count += bindings.clone().count().max(1 + entry.bytes.len() / 1024);
+            let index = entry.mark.position.index;
+            if !demands.finished_indexes.contains(&index)
+                && self.state.prepare_lookups(bindings, &mut self.archive)?
+            {
+                demands.finished_indexes.insert(index);
+            }
+        }
+        Ok(())
+    }
+
     fn start_lookups<'a>(
         &mut self,
         items: impl Iterator<Item = &'a SignItem> + Clone,
@@ -63,4 +109,13 @@ impl Applier {
         }
         Ok(())
     }
+}
+
+/// Yields the items of `batch` that get a new leaf.
+fn list_bindings(batch: &Batch) -> impl Iterator<Item = &SignItem> + Clone {
+    let items = batch.decisions.iter().flat_map(|decision| match decision {
+        Decision::Sign(batch) => batch.items.as_slice(),
+        _ => &[],
+    });
+    items.filter(|item| item.verdict.get_new_leaf().is_some())
 }

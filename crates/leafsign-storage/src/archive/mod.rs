@@ -67,7 +67,9 @@ pub use self::record::{
     starts_with_record, verify_received_records,
 };
 use self::record::{MAX_REQUEST_ID_LEN, encode_binding, encode_blob, encode_compact_binding};
-pub use self::remote::request::{Fetch, FetchResult, HistoryRequest, IndexListing, ListedFile};
+pub use self::remote::request::{
+    Fetch, FetchResult, HistoryRequest, IndexListing, ListedFile, PageProbe,
+};
 pub use self::scrub::ScrubCursor;
 pub use self::search::SearchFilter;
 use self::segments::Segments;

@@ -5,8 +5,10 @@ pub mod blocks;
 mod memory;
 mod os;
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 #[cfg(any(test, feature = "simulation"))]
 pub use memory::MemoryFileSystem;
 pub use os::OsFileSystem;
@@ -45,6 +47,16 @@ pub trait File: Send + Sync + 'static {
     /// Returns whether the file is another archive's, so that a read can fail with `NotFetched`.
     fn is_remote(&self) -> bool {
         false
+    }
+
+    /// Returns false if a read of `range` would fail with `NotFetched`. It demands nothing.
+    fn has_range(&self, _range: &Range<u64>) -> bool {
+        true
+    }
+
+    /// Returns the unverified excerpt for `sort_key` of a remote partition's page at `position`.
+    fn read_excerpt(&self, position: u64, _sort_key: u64) -> Result<Bytes> {
+        Err(StorageError::InvalidArgument(format!("the page at position {position} is not remote")))
     }
 
     /// Discards the bytes of a remote index file that have failed a checksum, and returns the error of

@@ -22,7 +22,7 @@ impl IndexView {
         let mut candidates = Vec::from_iter(slot.list_uncovered(runs.clone()).map(create_unknown));
         let Some(partition) = &slot.partition else { return Ok(candidates) };
         let sort_key = compute_sort_key(probe.term, probe.key_id);
-        let result = partition.scan_entries(sort_key..=sort_key, |entry| {
+        let result = partition.find_entries(sort_key, |entry| {
             if slot.covers_run(entry.run_index) && runs.contains(&entry.run_index) {
                 candidates.push(Candidate { run_index: entry.run_index, is_likely: true });
             }
@@ -36,6 +36,28 @@ impl IndexView {
         candidates.sort_unstable();
         candidates.dedup();
         result.map(|()| candidates)
+    }
+
+    /// Returns the candidates that no filter excludes. If it needs a fetch, it demands the filters of all
+    /// runs at once, so that those take one round trip.
+    pub fn list_filtered_candidates(
+        &self,
+        catalog: &Catalog,
+        probe: &Probe,
+    ) -> Result<Vec<Candidate>> {
+        let filter_candidate = |it| self.filter_candidate(catalog, probe, it).transpose();
+        let listed = self.list_candidates(catalog, probe);
+        let result =
+            listed.and_then(|listed| listed.into_iter().filter_map(filter_candidate).collect());
+        if let Err(StorageError::NotFetched { .. }) = result {
+            let key_filter = catalog.filters.find_key_filter(probe.key_id);
+            let (runs, slot) = self.select_runs(probe, key_filter.as_deref());
+            for run_index in slot.list_uncovered(runs) {
+                // The next attempt reports any error.
+                _ = filter_candidate(Candidate { run_index, is_likely: false });
+            }
+        }
+        result
     }
 
     /// Returns `None` if the filter of `candidate`, which this call may load, excludes the request.

@@ -11,7 +11,7 @@ use super::filter_budget::KeyUsage;
 use super::key_filter::KeyFilter;
 use super::run::Run;
 use super::view::IndexView;
-use crate::Result;
+use crate::{Result, StorageError};
 
 /// The filter of this many bindings is read about as fast as one page of a table.
 const MAX_INLINE_LOAD_COUNT: u64 = 32 << 10;
@@ -66,8 +66,11 @@ impl Catalog {
                 && let Some(key_index) = run.find_key(key_id)
                 && !run.filters.read().contains_key(&key_id)
             {
-                let filter = run.read_filter(key_index)?;
-                run.filters.write().insert(key_id, filter);
+                match run.read_filter(key_index) {
+                    // The later runs demand theirs in the same round trip.
+                    Err(StorageError::NotFetched { .. }) => {}
+                    filter => _ = run.filters.write().insert(key_id, filter?),
+                }
             }
         }
         Ok(())

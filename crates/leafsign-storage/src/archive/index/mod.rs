@@ -10,7 +10,7 @@
 //! |---|---|
 //! | `memtable`, `recent`, `offset_cache`, `tail` | the latest requests |
 //! | `run`, `run_file`, `table`, `filter`, `builder` | the runs |
-//! | `partition`, `partition_set`, `partition_merge`, `key_filter` | the partitions |
+//! | `partition`, `page`, `partition_set`, `partition_merge`, `key_filter` | the partitions |
 //! | `filter_budget`, `filters` | which filters are in memory |
 //! | `catalog`, `view` | the files in use, and the background tasks |
 //! | `prepare`, `probes`, `read_pool`, `read_ahead`, `wait_limit`, `result_cache` | the reads before a batch of lookups |
@@ -28,6 +28,7 @@ mod lookup;
 mod memory;
 mod memtable;
 mod offset_cache;
+pub(super) mod page;
 pub(super) mod partition;
 mod partition_merge;
 mod partition_set;

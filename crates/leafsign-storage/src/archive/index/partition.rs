@@ -4,30 +4,31 @@
 //! Entries are sorted by key first, so one aligned page answers a lookup, and a key's pages are adjacent.
 
 use std::hash::Hasher;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, OnceLock};
 
-use bytes::{Buf, BufMut};
+use bytes::BufMut;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
+pub use super::page::PartitionEntry;
+use super::page::{
+    BLOCK_HEADER_LEN, Blocks, Excerpt, MAX_VALUE_WIDTH, PADDING_LEN, PAGE_LEN, PAYLOAD_LEN,
+};
 use super::run_file::{FILE_HEADER_LEN, FrameReader, RunFile, RunFileWriter};
 use super::terms::{HASH_BITS, REMAINDER_BITS, mix_bits};
 use crate::archive::frame::HEADER_LEN;
+use crate::error::ensure_argument;
 use crate::{FileSystem, Result, StorageError};
 
 const FILE_PREFIX: &str = "archive-index-partition-";
 /// With 10^9 bindings of one key, one new request in 4,400 matches a fingerprint.
 pub const FINGERPRINT_BITS: u32 = 42;
 pub const FINGERPRINT_MASK: u64 = (1 << FINGERPRINT_BITS) - 1;
-/// A delta and a run's index are read as one `u64`, at any bit of its first byte.
-pub const MAX_RUN_COUNT: usize = 1 << (56 - FINGERPRINT_BITS);
+/// A packed value has a delta and a run's index.
+pub const MAX_RUN_COUNT: usize = 1 << (MAX_VALUE_WIDTH - FINGERPRINT_BITS as usize);
 pub const MAX_DEPTH: u32 = 16;
-pub const PAGE_LEN: u64 = 4096;
-/// The rest of a page's frame is zero, so that the last packed value can be read as a `u64`.
-const MAX_BLOCKS_LEN: usize = PAGE_LEN as usize - HEADER_LEN - 8;
-/// The entry count, the width of the deltas, and the first sort key.
-const BLOCK_HEADER_LEN: usize = 10;
+const MAX_BLOCKS_LEN: usize = PAYLOAD_LEN - PADDING_LEN;
 const ENTRIES_PER_BLOCK: usize = 64;
 
 /// The fingerprints whose upper `depth` bits are `number`.
@@ -35,14 +36,6 @@ const ENTRIES_PER_BLOCK: usize = 64;
 pub struct HashRange {
     pub depth: u32,
     pub number: u64,
-}
-
-/// One binding.
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
-pub struct PartitionEntry {
-    /// See [`compute_sort_key`].
-    pub sort_key: u64,
-    pub run_index: usize,
 }
 
 pub struct Partition {
@@ -126,12 +119,43 @@ impl Partition {
         self.fences.as_flattened().len() as u64
     }
 
-    /// Starts the disk read of a lookup of `sort_key`.
+    /// Starts the disk read of [`Self::find_entries`].
     pub fn prefetch_page(&self, sort_key: u64) {
         let positions = self.locate_pages(&(sort_key..=sort_key));
         if !positions.is_empty() {
-            self.file.prefetch_frame(positions.start);
+            self.prefetch_local_page(positions.start);
         }
+    }
+
+    /// Starts the disk read of the page at `position`, unless that would fetch it.
+    pub fn prefetch_local_page(&self, position: u64) {
+        if self.file.has_range(&(position..position.saturating_add(PAGE_LEN))) {
+            self.file.prefetch_frame(position);
+        }
+    }
+
+    /// Passes the entries with `sort_key` to `visit`. Of a page that is not fetched, it needs only an excerpt.
+    pub fn find_entries(
+        &self,
+        sort_key: u64,
+        mut visit: impl FnMut(PartitionEntry) -> Result<()>,
+    ) -> Result<()> {
+        let sort_keys = sort_key..=sort_key;
+        let positions = self.locate_pages(&sort_keys);
+        if self.file.has_range(&positions) {
+            return self.scan_entries(sort_keys, visit);
+        }
+        for position in positions.step_by(PAGE_LEN as usize) {
+            let page = position..position + PAGE_LEN;
+            if self.file.has_range(&page) {
+                self.scan_pages(page, &sort_keys, &mut visit)?;
+            } else {
+                let encoded = self.file.read_excerpt(position, sort_key)?;
+                self.verify_excerpt(&encoded, position, sort_key)?
+                    .scan_entries(&sort_keys, &mut visit)?;
+            }
+        }
+        Ok(())
     }
 
     /// Passes the entries with `sort_keys` to `visit`, in order.
@@ -140,35 +164,53 @@ impl Partition {
         sort_keys: RangeInclusive<u64>,
         mut visit: impl FnMut(PartitionEntry) -> Result<()>,
     ) -> Result<()> {
-        let mut frames = FrameReader::new(&self.file, self.locate_pages(&sort_keys));
+        self.scan_pages(self.locate_pages(&sort_keys), &sort_keys, &mut visit)
+    }
+
+    /// Returns what another archive's lookup of `sort_key` needs of the page at `position`. That archive
+    /// verifies it.
+    pub fn read_excerpt(&self, position: u64, sort_key: u64) -> Result<Vec<u8>> {
+        let is_page = position.is_multiple_of(PAGE_LEN)
+            && (locate_page(0)..self.get_fences_start()).contains(&position);
+        ensure_argument!(is_page, "{} has no page at position {position}", self.file.name);
+        let page = self.file.read_unverified(position..position + PAGE_LEN)?;
+        Ok(Excerpt::encode(&page, compute_index_width(&self.run_ids), sort_key))
+    }
+
+    /// Passes the entries with `sort_keys` in the pages at `positions` to `visit`, in order.
+    pub fn scan_pages(
+        &self,
+        positions: Range<u64>,
+        sort_keys: &RangeInclusive<u64>,
+        visit: &mut impl FnMut(PartitionEntry) -> Result<()>,
+    ) -> Result<()> {
+        let mut frames = FrameReader::with_long_reads(&self.file, positions);
         let index_width = compute_index_width(&self.run_ids);
-        let peek_first_key = |blocks: &[u8]| (blocks[0] > 0).then(|| (&blocks[2..]).get_u64_le());
-        while let Some(mut blocks) = frames.read_frame()? {
-            while let Some(mut sort_key) = peek_first_key(blocks)
-                && sort_key <= *sort_keys.end()
-            {
-                let (count, width) = (usize::from(blocks[0]), usize::from(blocks[1]) + index_width);
-                let values = &blocks[BLOCK_HEADER_LEN..];
-                blocks = &values[(count * width).div_ceil(8)..];
-                if peek_first_key(blocks).is_some_and(|next| next < *sort_keys.start()) {
-                    continue;
-                }
-                for position in (0..count).map(|index| index * width) {
-                    let bytes = values[position / 8..].first_chunk().expect("the page is padded");
-                    let value = u64::from_le_bytes(*bytes) >> (position % 8) & ((1 << width) - 1);
-                    sort_key += value >> index_width;
-                    if sort_keys.contains(&sort_key) {
-                        let run_index = value as usize & ((1 << index_width) - 1);
-                        visit(PartitionEntry { sort_key, run_index })?;
-                    }
-                }
-            }
+        while let Some(bytes) = frames.read_frame()? {
+            Blocks { bytes, index_width }.scan_entries(sort_keys, visit)?;
         }
         Ok(())
     }
 
+    fn verify_excerpt<'a>(
+        &self,
+        encoded: &'a [u8],
+        position: u64,
+        sort_key: u64,
+    ) -> Result<Blocks<'a>> {
+        let fence = u64::from_le_bytes(self.fences[(position / PAGE_LEN - 1) as usize]);
+        let excerpt = Excerpt::decode(encoded, compute_index_width(&self.run_ids));
+        let excerpt = excerpt.filter(|it| {
+            self.file.unmask_checksum(it.stored_checksum, position) == it.computed_checksum
+        });
+        excerpt.and_then(|it| it.find_blocks(fence, sort_key)).ok_or_else(|| {
+            self.file
+                .report_damage(format!("an excerpt of the page at position {position} is invalid"))
+        })
+    }
+
     /// Returns the part of the file that holds `sort_keys`. Equal ones can fill several pages.
-    fn locate_pages(&self, sort_keys: &RangeInclusive<u64>) -> std::ops::Range<u64> {
+    pub fn locate_pages(&self, sort_keys: &RangeInclusive<u64>) -> Range<u64> {
         let before_count =
             self.fences.partition_point(|it| u64::from_le_bytes(*it) < *sort_keys.start());
         let later_fences = self.fences[before_count..].iter();
@@ -251,7 +293,7 @@ impl PartitionWriter {
 
     fn write_page(&mut self) -> Result<()> {
         if !self.page.is_empty() {
-            self.page.resize(PAGE_LEN as usize - HEADER_LEN, 0);
+            self.page.resize(PAYLOAD_LEN, 0);
             self.output.append_frame(|output| output.put_slice(&self.page))?;
             self.page.clear();
         }
@@ -301,14 +343,80 @@ mod tests {
         Partition::open(&*disk, WHOLE_RANGE).unwrap()
     }
 
+    /// Returns the entries with `sort_key` that the excerpts of its pages have.
+    fn find_in_excerpts(partition: &Partition, sort_key: u64) -> Result<Vec<PartitionEntry>> {
+        let (sort_keys, mut found) = (sort_key..=sort_key, Vec::new());
+        for position in partition.locate_pages(&sort_keys).step_by(PAGE_LEN as usize) {
+            let excerpt = partition.read_excerpt(position, sort_key)?;
+            let blocks = partition.verify_excerpt(&excerpt, position, sort_key)?;
+            blocks.scan_entries(&sort_keys, &mut |entry| {
+                found.push(entry);
+                Ok(())
+            })?;
+        }
+        Ok(found)
+    }
+
+    fn create_random_entries(count: usize) -> Vec<PartitionEntry> {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let generate_entry = |_| PartitionEntry {
+            sort_key: rng.u64(..=FINGERPRINT_MASK >> 12),
+            run_index: rng.usize(..112),
+        };
+        (0..count).map(generate_entry).collect()
+    }
+
+    #[test]
+    fn rejects_an_excerpt_with_any_flipped_bit_or_of_another_length() {
+        let mut entries = create_random_entries(5000);
+        let partition = write_partition(&mut entries, 112);
+        let sort_key = entries[2000].sort_key;
+        assert_eq!(find_in_excerpts(&partition, sort_key).unwrap(), [entries[2000]]);
+        let position = partition.locate_pages(&(sort_key..=sort_key)).start;
+        let intact = partition.read_excerpt(position, sort_key).unwrap();
+        assert!(intact.len() < 300, "the excerpt has {} bytes", intact.len());
+        for bit in 0..8 * intact.len() {
+            let mut excerpt = intact.clone();
+            excerpt[bit / 8] ^= 1 << (bit % 8);
+            assert!(partition.verify_excerpt(&excerpt, position, sort_key).is_err(), "bit {bit}");
+            assert!(partition.verify_excerpt(&intact[..bit / 8], position, sort_key).is_err());
+        }
+    }
+
+    /// Each has a valid checksum. A source whose memory alters the probe would send one.
+    #[test]
+    fn finds_the_entry_or_rejects_the_excerpt_of_another_sort_key_or_page() {
+        let mut entries = create_random_entries(3000);
+        let partition = write_partition(&mut entries, 112);
+        let locate_entry = |it: &PartitionEntry| {
+            partition.locate_pages(&(it.sort_key..=it.sort_key)).end - PAGE_LEN
+        };
+        let excerpts = entries
+            .iter()
+            .step_by(7)
+            .map(|it| partition.read_excerpt(locate_entry(it), it.sort_key));
+        let (excerpts, mut accepted_count) = (excerpts.collect::<Result<Vec<_>>>().unwrap(), 0);
+        for entry in entries.iter().step_by(8) {
+            for excerpt in &excerpts {
+                let result = partition.verify_excerpt(excerpt, locate_entry(entry), entry.sort_key);
+                let (Ok(blocks), mut is_found) = (result, false) else { continue };
+                let mut visit = |found| {
+                    is_found |= found == *entry;
+                    Ok(())
+                };
+                blocks.scan_entries(&(entry.sort_key..=entry.sort_key), &mut visit).unwrap();
+                assert!(is_found, "an accepted excerpt lacks {entry:?}");
+                accepted_count += 1;
+            }
+        }
+        assert!(accepted_count > 1000, "{accepted_count} excerpts were accepted");
+    }
+
     /// The density is that of a key with 7 x 10^8 bindings, in a ledger of 112 full runs.
     #[test]
     fn takes_about_three_bytes_per_entry() {
-        let (mut rng, count) = (fastrand::Rng::with_seed(1), 700_000_000 >> 12);
-        let mut entries = Vec::from_iter((0..count).map(|_| PartitionEntry {
-            sort_key: rng.u64(..=FINGERPRINT_MASK >> 12),
-            run_index: rng.usize(..112),
-        }));
+        let count = 700_000_000 >> 12;
+        let mut entries = create_random_entries(count);
         let entry_len = write_partition(&mut entries, 112).file.get_len() as f64 / count as f64;
         assert!((2.8..3.1).contains(&entry_len), "{entry_len} bytes per entry");
     }
@@ -344,6 +452,9 @@ mod tests {
                     Ok(())
                 })?;
                 prop_assert!(entries.iter().filter(|entry| range.contains(&entry.sort_key)).eq(&found));
+                if range.start() == range.end() {
+                    prop_assert_eq!(find_in_excerpts(&partition, *range.start())?, found);
+                }
             }
         }
     }

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use foldhash::HashMap;
 
 use super::partition::{
-    FINGERPRINT_BITS, HashRange, MAX_DEPTH, MAX_RUN_COUNT, Partition, compute_fingerprint,
-    compute_key_group,
+    FINGERPRINT_BITS, FINGERPRINT_MASK, HashRange, MAX_DEPTH, MAX_RUN_COUNT, Partition,
+    compute_fingerprint, compute_key_group,
 };
 use super::run::Run;
 use crate::{FileSystem, IndexOptions, Result, StorageError, get_final_name};
@@ -136,7 +136,12 @@ impl PartitionSet {
     }
 
     pub fn find_slot(&self, term: u64) -> &Slot {
-        &self.slots[(compute_fingerprint(term) >> (FINGERPRINT_BITS - self.get_depth())) as usize]
+        self.find_sort_key_slot(compute_fingerprint(term))
+    }
+
+    pub fn find_sort_key_slot(&self, sort_key: u64) -> &Slot {
+        &self.slots
+            [((sort_key & FINGERPRINT_MASK) >> (FINGERPRINT_BITS - self.get_depth())) as usize]
     }
 
     /// Yields each partition in use once.

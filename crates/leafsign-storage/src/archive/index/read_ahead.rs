@@ -40,10 +40,7 @@ pub fn run_reads(catalog: &Catalog, hasher: &TermHasher, tasks: &[ReadTask]) -> 
     }
     let candidates = advance_tasks(tasks, tasks.iter().map(|_| Ok(Some(()))), |task, ()| {
         let ReadTask { view, probe, .. } = task;
-        let mut candidates = Vec::new();
-        for candidate in view.list_candidates(catalog, probe)? {
-            candidates.extend(view.filter_candidate(catalog, probe, candidate)?);
-        }
+        let candidates = view.list_filtered_candidates(catalog, probe)?;
         if !task.needs_records && candidates.iter().any(|candidate| candidate.is_likely) {
             return Ok(None);
         }

@@ -6,6 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use bytes::Bytes;
+
 use crate::archive::frame::{Frame, HEADER_LEN, append_frame, get_frame_len};
 use crate::archive::writer::WRITEBACK_LEN;
 use crate::document::{ENVELOPE_LEN, decode_document, encode_document};
@@ -103,6 +105,22 @@ impl RunFile {
         result.map_err(|error| self.convert_read_error(error))
     }
 
+    /// Returns false if a read of `range` would need a fetch.
+    pub fn has_range(&self, range: &Range<u64>) -> bool {
+        self.file.has_range(range)
+    }
+
+    /// See [`File::read_excerpt`].
+    pub fn read_excerpt(&self, position: u64, sort_key: u64) -> Result<Bytes> {
+        self.file.read_excerpt(position, sort_key)
+    }
+
+    /// Returns the checksum of the frame at `position`, whose first bytes are `stored`.
+    pub fn unmask_checksum(&self, mut stored: [u8; 4], position: u64) -> u32 {
+        mask_checksum(&mut stored, &self.name, position);
+        u32::from_le_bytes(stored)
+    }
+
     /// Starts the first disk read of a [`FrameReader`] at `position`.
     pub fn prefetch_frame(&self, position: u64) {
         self.file.prefetch_range(position, MIN_READ_LEN as u64);
@@ -113,15 +131,20 @@ impl RunFile {
         self.is_damaged.load(Ordering::Relaxed)
     }
 
+    /// Returns the frames of the `len` bytes that `append_bytes` wrote at `position`.
+    pub fn locate_bytes(position: u64, len: usize) -> Range<u64> {
+        position..position + (len + len.div_ceil(MAX_PAYLOAD_LEN) * HEADER_LEN) as u64
+    }
+
     /// Fills `output` with what `append_bytes` wrote at `position`.
     pub fn read_bytes(&self, position: u64, output: &mut [u8]) -> Result<()> {
-        let len = output.len() + output.len().div_ceil(MAX_PAYLOAD_LEN) * HEADER_LEN;
-        if self.is_remote() {
+        let range = Self::locate_bytes(position, output.len());
+        if !self.has_range(&range) {
             // Otherwise each frame would take a round trip.
-            self.file.prefetch_range(position, len as u64);
+            self.file.prefetch_range(position, range.end - position);
+            return Err(StorageError::NotFetched { file: self.name.clone() });
         }
-        let mut frames = FrameReader::new(self, position..position + len as u64);
-        frames.read_len = MAX_READ_LEN;
+        let mut frames = FrameReader::with_long_reads(self, range);
         for part in output.chunks_mut(MAX_PAYLOAD_LEN) {
             match frames.read_frame()? {
                 Some(payload) if payload.len() == part.len() => part.copy_from_slice(payload),
@@ -230,6 +253,11 @@ impl RunFileWriter {
 impl<'a> FrameReader<'a> {
     pub fn new(file: &'a RunFile, range: Range<u64>) -> Self {
         Self { file, unread: range, buffer: Vec::new(), consumed_len: 0, read_len: MIN_READ_LEN }
+    }
+
+    /// For a caller that reads all of `range`.
+    pub fn with_long_reads(file: &'a RunFile, range: Range<u64>) -> Self {
+        Self { read_len: MAX_READ_LEN, ..Self::new(file, range) }
     }
 
     /// Returns the next verified payload, or `None` at the end of the range.

@@ -7,7 +7,7 @@ use crate::archive::frame::{get_frame_len, is_anchored_frame};
 use crate::archive::record::{
     LostRequests, MAX_COPY_LEN, encode_placeholder, parse_records_at, starts_with_record,
 };
-use crate::archive::remote::file::FileId;
+use crate::archive::remote::request::FileId;
 use crate::archive::segment_names::{FILE_HEADER_LEN, format_file_name};
 use crate::archive::segments::Segments;
 use crate::error::ensure_argument;

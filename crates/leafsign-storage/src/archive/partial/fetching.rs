@@ -1,21 +1,27 @@
 //! Chooses the bytes to fetch next, and stores them.
 //!
-//! The demands of failed reads go first. The background then takes the segments after the full runs,
-//! whose runs the source soon replaces; the partitions, which every new request reads; and the older
+//! The demands of failed reads go first: the excerpts, which every new request needs, and then the ranges.
+//! The background then takes the segments after the full runs, whose runs the source soon replaces; the
+//! partitions, which end the excerpts; and the older
 //! segments, newest first. It takes no run, since those are rebuilt from the records.
 
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use leafsign_protocol::operator::MAX_CHUNK_LEN;
 use leafsign_protocol::{Mark, Slot, decode};
 
+use crate::archive::index::page::PAGE_LEN;
 use crate::archive::index::partition::HashRange;
-use crate::archive::remote::file::{FileId, RemoteFile, list_outline_ranges};
-use crate::archive::remote::request::{Fetch, FetchResult, HistoryRequest};
+use crate::archive::remote::demands::{Demands, RangeQueue};
+use crate::archive::remote::file::{RemoteFile, list_outline_ranges};
+use crate::archive::remote::request::{
+    Fetch, FetchResult, FileId, HistoryRequest, MAX_EXCERPT_COUNT, PageProbe, TYPICAL_EXCERPT_LEN,
+};
 use crate::archive::remote::{RemoteFiles, Replacement, State};
 use crate::archive::segment_names::FILE_HEADER_LEN;
-use crate::{ArchiveReader, Result};
+use crate::{ArchiveReader, File, Result};
 
 /// What a partial archive lacks.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -33,6 +39,8 @@ pub struct PartialCopy {
 pub struct FetchLimits {
     pub demanded_len: u64,
     pub background_len: u64,
+    /// Whether the index's source answers [`HistoryRequest::Excerpts`]. Otherwise whole pages are fetched.
+    pub allows_excerpts: bool,
 }
 
 /// Divides ranges into requests of up to [`MAX_CHUNK_LEN`] bytes.
@@ -80,6 +88,7 @@ impl ArchiveReader {
                     fetches: Vec::new(),
                 },
             );
+        remote.add_demanded_excerpts(state, limits.allows_excerpts, &mut demanded);
         remote.add_demanded_ranges(state, &mut demanded);
         remote.add_background_ranges(state, &mut background);
         fetches.extend(demanded.fetches.into_iter().chain(background.fetches));
@@ -92,7 +101,7 @@ impl ArchiveReader {
         let (hash_key, local_start) = (catalog.get_hasher().get_key(), remote.get_local_start());
         let guard = remote.write_lock.lock();
         for FetchResult { request, reply } in results {
-            let has_len = |(_, bytes): &(Slot, bytes::Bytes)| {
+            let has_len = |(_, bytes): &(Slot, Bytes)| {
                 request.find_reply_len().is_none_or(|len| len == bytes.len() as u64)
             };
             let reply = reply.filter(has_len);
@@ -103,6 +112,7 @@ impl ArchiveReader {
                     remote.finish_records(*mark, range, bytes, encode_header)?
                 }
                 HistoryRequest::IndexBytes(ranges) => remote.finish_index_bytes(ranges, bytes)?,
+                HistoryRequest::Excerpts(probes) => remote.finish_excerpts(probes, bytes),
                 HistoryRequest::Listing { .. } => remote.finish_listing(
                     &request,
                     reply.as_ref().map(|it| it.0).zip(bytes),
@@ -145,6 +155,24 @@ impl RemoteFiles {
         Some(Fetch { request, is_background: false })
     }
 
+    fn add_demanded_excerpts(&self, state: &State, allows_excerpts: bool, list: &mut FetchList) {
+        // Whole pages leave a share to the dependent reads of earlier requests.
+        let kept_len = if allows_excerpts { 0 } else { list.free_len / 2 };
+        while list.free_len > kept_len {
+            let Some(probe) = self.demands.lock().pop_probe() else { break };
+            let file =
+                state.index_files.get(&probe.file_id).filter(|_| state.replacement.is_none());
+            match file {
+                Some(_) if allows_excerpts => list.add_probe(probe),
+                _ => {
+                    self.demands.lock().finish_probe(probe, None);
+                    let page = probe.position..probe.position + PAGE_LEN;
+                    file.inspect(|file| list.add_gaps(file, &page));
+                }
+            }
+        }
+    }
+
     fn add_demanded_ranges(&self, state: &mut State, list: &mut FetchList) {
         if let Some(Replacement::Staged(staged)) = &state.replacement {
             // A source keeps its latest runs for the shortest time.
@@ -154,21 +182,35 @@ impl RemoteFiles {
                 list_outline_ranges(listed).iter().for_each(|range| list.add_gaps(file, range));
             }
         }
-        while list.free_len > 0 {
-            let Some((id, range)) = self.demands.lock().ranges.pop_front() else { break };
+        // A run's filter ends the reads of its pages, so it gets at least half of the bytes.
+        self.add_queued_ranges(state, |demands| &mut demands.long_ranges, list.free_len / 2, list);
+        self.add_queued_ranges(state, |demands| &mut demands.short_ranges, 0, list);
+        self.add_queued_ranges(state, |demands| &mut demands.long_ranges, 0, list);
+    }
+
+    /// Leaves `kept_len` bytes of `list` free.
+    fn add_queued_ranges(
+        &self,
+        state: &State,
+        get_queue: fn(&mut Demands) -> &mut RangeQueue,
+        kept_len: u64,
+        list: &mut FetchList,
+    ) {
+        while list.free_len > kept_len {
+            let Some((id, range)) = get_queue(&mut self.demands.lock()).pop_front() else { break };
             let file = match id {
                 FileId::Segment(number) => state.segments.get(&number),
                 FileId::Index(id) => state.index_files.get(&id),
             };
             let Some(file) = file else { continue };
-            let end = range.end.min(range.start + list.free_len);
+            let end = range.end.min(range.start + list.free_len - kept_len);
             if matches!(id, FileId::Index(_)) && state.replacement.is_some() {
                 file.cancel_request(range);
                 continue;
             }
             list.add_range(id, range.start..end);
             if end < range.end {
-                self.demands.lock().ranges.push_back((id, end..range.end));
+                get_queue(&mut self.demands.lock()).push_front((id, end..range.end));
             }
         }
     }
@@ -259,6 +301,19 @@ impl RemoteFiles {
         Ok(())
     }
 
+    fn finish_excerpts(&self, probes: &[PageProbe], reply: Option<&[u8]>) {
+        let excerpts = reply.and_then(|bytes| decode::<Vec<Bytes>>(bytes).ok());
+        let excerpts = excerpts.filter(|excerpts| excerpts.len() == probes.len());
+        if excerpts.is_none()
+            && let Some(state) = &mut *self.state.lock()
+            && probes.iter().any(|probe| state.index_files.contains_key(&probe.file_id))
+        {
+            state.replacement.get_or_insert(Replacement::Needed { suspect_id: None });
+        }
+        let (mut excerpts, mut demands) = (excerpts.into_iter().flatten(), self.demands.lock());
+        probes.iter().for_each(|probe| demands.finish_probe(*probe, excerpts.next()));
+    }
+
     fn finish_listing(
         &self,
         request: &HistoryRequest,
@@ -280,6 +335,19 @@ impl FetchList {
     fn add_gaps(&mut self, file: &Arc<RemoteFile>, range: &Range<u64>) {
         for gap in file.request_gaps(range, self.free_len) {
             self.add_range(file.id, gap);
+        }
+    }
+
+    fn add_probe(&mut self, probe: PageProbe) {
+        self.free_len = self.free_len.saturating_sub(TYPICAL_EXCERPT_LEN);
+        match self.fetches.last_mut().map(|fetch| &mut fetch.request) {
+            Some(HistoryRequest::Excerpts(probes)) if probes.len() < MAX_EXCERPT_COUNT => {
+                probes.push(probe)
+            }
+            _ => {
+                let request = HistoryRequest::Excerpts(vec![probe]);
+                self.fetches.push(Fetch { request, is_background: self.is_background })
+            }
         }
     }
 

@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use bytes::Bytes;
 use leafsign_protocol::encode;
 
 use crate::archive::index::{IndexView, RUN_HEADER_LEN, RunFile};
 use crate::archive::remote::file::LISTED_HEADER_LEN;
-use crate::archive::remote::request::{HistoryRequest, IndexListing, ListedFile, RunEnd};
+use crate::archive::remote::request::{
+    HistoryRequest, IndexListing, ListedFile, PageProbe, RunEnd,
+};
 use crate::error::ensure_argument;
 use crate::{ArchiveReader, Result, StorageError};
 
@@ -71,7 +74,33 @@ impl ArchiveReader {
                 let parts = ranges.iter().map(read_range).collect::<Result<Vec<_>>>();
                 Ok(parts.inspect_err(|_| self.catalog.notify_workers())?.concat())
             }
+            HistoryRequest::Excerpts(probes) => {
+                let excerpts =
+                    self.read_excerpts(probes).inspect_err(|_| self.catalog.notify_workers())?;
+                Ok(encode(&excerpts).into())
+            }
         }
+    }
+
+    /// The disk reads overlap.
+    fn read_excerpts(&self, probes: &[PageProbe]) -> Result<Vec<Bytes>> {
+        let set = self.catalog.get_view().partitions;
+        let find_partition = |&PageProbe { file_id, sort_key, .. }: &PageProbe| {
+            let used = set.find_sort_key_slot(sort_key).partition.iter();
+            // A wider partition stays listed while narrower ones replace it.
+            let partition = used.chain(set.list_partitions()).find(|it| it.get_id() == file_id);
+            partition.ok_or_else(|| {
+                StorageError::InvalidArgument(format!("no partition has the ID {file_id}"))
+            })
+        };
+        let partitions = probes.iter().map(find_partition).collect::<Result<Vec<_>>>()?;
+        let pairs = partitions.iter().zip(probes);
+        pairs.clone().for_each(|(partition, probe)| partition.prefetch_local_page(probe.position));
+        pairs
+            .map(|(partition, probe)| {
+                Ok(partition.read_excerpt(probe.position, probe.sort_key)?.into())
+            })
+            .collect()
     }
 
     /// Lists the runs that end by `end`, and the partitions.

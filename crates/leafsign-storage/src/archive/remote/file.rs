@@ -1,13 +1,14 @@
 //! One file of another archive, of which this disk has only the fetched bytes.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
-use super::request::ListedFile;
+use super::demands::Demands;
+use super::request::{FileId, ListedFile, PageProbe};
 use crate::archive::segment_names::{self, FILE_HEADER_LEN};
 use crate::{File, FileSystem, Result, StorageError};
 
@@ -19,24 +20,6 @@ pub const LISTED_HEADER_LEN: u64 = 32;
 const MAX_UNSYNCED_LEN: u64 = 2 << 20;
 /// A read of missing bytes fetches whole blocks. One is a page of a partition.
 const BLOCK_LEN: u64 = 4096;
-/// A further read adds no demand, and its caller repeats it.
-const MAX_DEMAND_COUNT: usize = 1 << 16;
-
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
-pub enum FileId {
-    Segment(u64),
-    /// See [`ListedFile::id`].
-    Index(u64),
-}
-
-/// What the failed reads of all remote files need.
-#[derive(Default)]
-pub struct Demands {
-    /// Each range counts as requested in its file.
-    pub ranges: VecDeque<(FileId, Range<u64>)>,
-    /// An index file whose fetched bytes have failed a checksum.
-    pub rejected_id: Option<u64>,
-}
 
 pub struct RemoteFile {
     pub id: FileId,
@@ -106,30 +89,14 @@ impl RemoteFile {
         0..self.len
     }
 
-    pub fn has_range(&self, range: &Range<u64>) -> bool {
-        self.state.lock().fetched.gaps(range).next().is_none()
-    }
-
     pub fn is_rejected(&self) -> bool {
         self.state.lock().is_rejected
     }
 
     /// Returns the first `max_len` bytes of `range` that are neither fetched nor requested, and counts
     /// them as requested.
-    pub fn request_gaps(&self, range: &Range<u64>, mut max_len: u64) -> Vec<Range<u64>> {
-        let (mut state, mut gaps) = (self.state.lock(), Vec::new());
-        for missing in state.fetched.gaps(range) {
-            for gap in state.requested.gaps(&missing) {
-                let len = max_len.min(gap.end - gap.start);
-                gaps.extend((len > 0).then_some(gap.start..gap.start + len));
-                max_len -= len;
-            }
-            if max_len == 0 {
-                break;
-            }
-        }
-        state.requested.extend(gaps.iter().cloned());
-        gaps
+    pub fn request_gaps(&self, range: &Range<u64>, max_len: u64) -> Vec<Range<u64>> {
+        self.state.lock().request_gaps(range, max_len)
     }
 
     /// Lets a later read request `range` again.
@@ -201,14 +168,36 @@ impl RemoteFile {
     fn add_demand(&self, range: Range<u64>) {
         let start = range.start / BLOCK_LEN * BLOCK_LEN;
         let blocks = start..range.end.next_multiple_of(BLOCK_LEN).min(self.len);
-        if !blocks.is_empty() && self.demands.lock().ranges.len() < MAX_DEMAND_COUNT {
-            let gaps = self.request_gaps(&blocks, u64::MAX);
-            self.demands.lock().ranges.extend(gaps.into_iter().map(|gap| (self.id, gap)));
+        let mut state = self.state.lock();
+        if !blocks.is_empty()
+            && let Some(queue) = self.demands.lock().find_queue(blocks.end - blocks.start)
+        {
+            queue.extend(
+                state.request_gaps(&blocks, u64::MAX).into_iter().map(|gap| (self.id, gap)),
+            );
         }
     }
 
     fn create_error(&self) -> StorageError {
         StorageError::NotFetched { file: self.name.clone() }
+    }
+}
+
+impl State {
+    fn request_gaps(&mut self, range: &Range<u64>, mut max_len: u64) -> Vec<Range<u64>> {
+        let mut gaps = Vec::new();
+        for missing in self.fetched.gaps(range) {
+            for gap in self.requested.gaps(&missing) {
+                let len = max_len.min(gap.end - gap.start);
+                gaps.extend((len > 0).then_some(gap.start..gap.start + len));
+                max_len -= len;
+            }
+            if max_len == 0 {
+                break;
+            }
+        }
+        self.requested.extend(gaps.iter().cloned());
+        gaps
     }
 }
 
@@ -259,12 +248,26 @@ impl File for RemoteFile {
         true
     }
 
+    fn has_range(&self, range: &Range<u64>) -> bool {
+        self.state.lock().fetched.gaps(range).next().is_none()
+    }
+
+    fn read_excerpt(&self, position: u64, sort_key: u64) -> Result<Bytes> {
+        let excerpt = match self.id {
+            FileId::Index(file_id) if !self.is_rejected() => {
+                self.demands.lock().find_excerpt(PageProbe { file_id, position, sort_key })
+            }
+            _ => None,
+        };
+        excerpt.ok_or_else(|| self.create_error())
+    }
+
     fn reject_fetched_bytes(&self) -> Option<StorageError> {
         let FileId::Index(id) = self.id else { return None };
         let mut state = self.state.lock();
         state.fetched.clear();
         if !std::mem::replace(&mut state.is_rejected, true) {
-            self.demands.lock().rejected_id = Some(id);
+            self.demands.lock().reject_file(id);
         }
         Some(self.create_error())
     }

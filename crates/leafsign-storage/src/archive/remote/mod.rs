@@ -1,5 +1,6 @@
 //! The *remote* files of a partial archive, and the directory that includes them.
 
+pub mod demands;
 pub mod file;
 pub mod request;
 
@@ -13,8 +14,9 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use self::file::{Demands, FileId, MANIFEST_NAME, RemoteFile};
-use self::request::{HistoryRequest, IndexListing, ListedFile, ReadBackup};
+use self::demands::Demands;
+use self::file::{MANIFEST_NAME, RemoteFile};
+use self::request::{FileId, HistoryRequest, IndexListing, ListedFile, ReadBackup};
 use super::segment_names::{self, FILE_HEADER_LEN};
 use crate::{
     File, FileSystem, Result, StorageError, get_final_name, read_document, write_document,

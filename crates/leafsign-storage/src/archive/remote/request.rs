@@ -8,6 +8,17 @@ use leafsign_protocol::operator::MAX_CHUNK_LEN;
 use leafsign_protocol::{Mark, Slot};
 use serde::{Deserialize, Serialize};
 
+/// Of one [`HistoryRequest::Excerpts`].
+pub const MAX_EXCERPT_COUNT: usize = 128;
+pub const TYPICAL_EXCERPT_LEN: u64 = 256;
+
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub enum FileId {
+    Segment(u64),
+    /// See [`ListedFile::id`].
+    Index(u64),
+}
+
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
 pub enum HistoryRequest {
     /// The bytes in `range` of the archive of a history that has `mark`.
@@ -17,6 +28,16 @@ pub enum HistoryRequest {
     Listing { mark: Mark, end: u64, suspect_id: Option<u64> },
     /// These ranges, each of the listed file with that ID, concatenated.
     IndexBytes(Vec<(u64, Range<u64>)>),
+    /// An encoded list with the excerpt for each probe. From wire version 7 on, and not of a backup.
+    Excerpts(Vec<PageProbe>),
+}
+
+/// A lookup of `sort_key` in the page at `position` of the listed partition `file_id`.
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq, Serialize, Deserialize)]
+pub struct PageProbe {
+    pub file_id: u64,
+    pub position: u64,
+    pub sort_key: u64,
 }
 
 /// Answers a request from the backup that a partial archive was restored from.
@@ -80,23 +101,33 @@ impl HistoryRequest {
     pub fn find_mark(&self) -> Option<Mark> {
         match self {
             Self::Records { mark, .. } | Self::Listing { mark, .. } => Some(*mark),
-            Self::IndexBytes(_) => None,
+            Self::IndexBytes(_) | Self::Excerpts(_) => None,
         }
     }
 
-    /// Returns the length of the reply, which is unknown for a listing.
+    /// Returns the length of the reply, which is unknown for a listing and for excerpts.
     pub fn find_reply_len(&self) -> Option<u64> {
         let measure = |range: &Range<u64>| range.end.saturating_sub(range.start);
         match self {
             Self::Records { range, .. } => Some(measure(range)),
-            Self::Listing { .. } => None,
+            Self::Listing { .. } | Self::Excerpts(_) => None,
             Self::IndexBytes(ranges) => {
                 Some(ranges.iter().map(|(_, range)| measure(range)).fold(0, u64::saturating_add))
             }
         }
     }
 
+    pub fn estimate_reply_len(&self) -> u64 {
+        match self {
+            Self::Excerpts(probes) => probes.len() as u64 * TYPICAL_EXCERPT_LEN,
+            _ => self.find_reply_len().unwrap_or(MAX_CHUNK_LEN as u64),
+        }
+    }
+
     pub(crate) fn has_valid_len(&self) -> bool {
-        self.find_reply_len().is_none_or(|len| (1..=MAX_CHUNK_LEN as u64).contains(&len))
+        match self {
+            Self::Excerpts(probes) => (1..=MAX_EXCERPT_COUNT).contains(&probes.len()),
+            _ => (1..=MAX_CHUNK_LEN as u64).contains(&self.estimate_reply_len()),
+        }
     }
 }

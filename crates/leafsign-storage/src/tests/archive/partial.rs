@@ -7,7 +7,8 @@ use super::*;
 use crate::{FetchLimits, FetchResult, HistoryRequest, RecordSource};
 
 const COUNT: u64 = 1500;
-const DEMANDS_ONLY: FetchLimits = FetchLimits { demanded_len: 1 << 20, background_len: 0 };
+const DEMANDS_ONLY: FetchLimits =
+    FetchLimits { demanded_len: 1 << 20, background_len: 0, allows_excerpts: true };
 const WITH_BACKGROUND: FetchLimits = FetchLimits { background_len: 3000, ..DEMANDS_ONLY };
 /// Far more than any of these copies needs.
 const MAX_ROUND_COUNT: usize = 2000;
@@ -279,41 +280,85 @@ fn forgets_the_copy_when_it_is_emptied() {
     }
 }
 
-/// A follower applies an entry only after these lookups, so their bytes limit the rate that it can apply.
-#[test]
-#[should_panic(expected = "known issue: a partial copy fetches an index page per new request")]
-fn known_issue_looks_up_new_requests_without_fetching_a_page_for_each() {
-    const REQUEST_COUNT: u64 = 32;
-    /// At 12,000 requests per second, this is about 50 Mbit/s.
-    const MAX_LEN_PER_REQUEST: u64 = 512;
+/// Returns a source whose partitions have more pages than a batch has requests, as in an old ledger.
+fn create_source_with_many_pages() -> Replica {
     let mut source = Replica::create_empty(1);
-    // As in an old ledger, the partitions then have more pages than a batch has requests.
     source.options.index.max_partition_entry_count = 8;
     source.restart().unwrap();
     source.append_bindings(0..COUNT);
     source.restart().unwrap();
-    let mut replica = Replica::create_partial(&source);
-    let mut measure_fetched_len = |indexes: std::ops::Range<u64>| {
-        // Each of these numbers has its own request ID, and they alternate between the keys.
-        let (numbers, mut fetched_len) = (indexes.clone().map(|index| COUNT + 6 * index), 0);
-        for _ in 0..MAX_ROUND_COUNT {
-            let are_unbound = prepare_numbers(&mut replica.archive, numbers.clone(), false);
-            replica.archive.review_filters([]).unwrap();
-            if are_unbound {
-                return fetched_len;
-            }
-            fetched_len += replica.fetch_from(&source, DEMANDS_ONLY).unwrap() as u64;
+    source
+}
+
+/// Returns the bytes and the rounds of fetches that the lookups of the new requests `indexes` need.
+fn measure_new_requests(
+    (replica, source): (&mut Replica, &Replica),
+    limits: FetchLimits,
+    indexes: std::ops::Range<u64>,
+) -> (u64, usize) {
+    // Each of these numbers has its own request ID, and they alternate between the keys.
+    let (numbers, mut fetched_len) = (indexes.clone().map(|index| COUNT + 6 * index), 0);
+    for round_count in 0..MAX_ROUND_COUNT {
+        let are_unbound = prepare_numbers(&mut replica.archive, numbers.clone(), false);
+        replica.archive.review_filters([]).unwrap();
+        if are_unbound {
+            return (fetched_len, round_count);
         }
-        panic!("the lookups of the requests {indexes:?} do not finish");
-    };
-    // The first batch adopts the index, and makes every key eligible for filters. They all fit in memory.
-    measure_fetched_len(0..REQUEST_COUNT);
-    let len_per_request = measure_fetched_len(REQUEST_COUNT..2 * REQUEST_COUNT) / REQUEST_COUNT;
-    assert!(
-        len_per_request <= MAX_LEN_PER_REQUEST,
-        "known issue: a partial copy fetches an index page per new request: {len_per_request} bytes \
-         per request, expected at most {MAX_LEN_PER_REQUEST}"
-    );
+        fetched_len += replica.fetch_from(source, limits).unwrap() as u64;
+    }
+    panic!("the lookups of the requests {indexes:?} do not finish");
+}
+
+/// A follower applies an entry only after these lookups, so their bytes limit the rate that it can apply.
+#[test]
+fn looks_up_new_requests_without_fetching_a_page_for_each() {
+    const REQUEST_COUNT: u64 = 32;
+    /// At 12,000 requests per second, this is about 50 Mbit/s.
+    const MAX_LEN_PER_REQUEST: u64 = 512;
+    let source = create_source_with_many_pages();
+    // A backup and a replica of release 0.5.0 supply only pages.
+    for allows_excerpts in [true, false] {
+        let (mut replica, limits) =
+            (Replica::create_partial(&source), FetchLimits { allows_excerpts, ..DEMANDS_ONLY });
+        // The first batch adopts the index.
+        measure_new_requests((&mut replica, &source), limits, 0..REQUEST_COUNT);
+        let indexes = REQUEST_COUNT..2 * REQUEST_COUNT;
+        let (len, round_count) = measure_new_requests((&mut replica, &source), limits, indexes);
+        assert_eq!(len <= REQUEST_COUNT * MAX_LEN_PER_REQUEST, allows_excerpts, "{len} bytes");
+        assert_eq!(round_count, 1);
+    }
+}
+
+#[test]
+fn finds_each_old_request_through_excerpts() {
+    let source = create_source_with_many_pages();
+    let mut replica = Replica::create_partial(&source);
+    (0..COUNT + 20).for_each(|number| replica.check_number(&source, number));
+}
+
+/// The source's own lookup would not notice if its memory changed a page after the check.
+#[test]
+fn finds_no_old_request_absent_in_an_altered_excerpt() {
+    let source = create_source_with_many_pages();
+    let (mut replica, mut rng) = (Replica::create_partial(&source), Rng::with_seed(1));
+    let mut altered_count = 0;
+    for number in (0..COUNT / 2).step_by(13) {
+        replica.check_number(&source, COUNT - 1);
+        assert!(!prepare_numbers(&mut replica.archive, [number], false));
+        let alter_excerpts = |request: &HistoryRequest| {
+            let mut bytes = source.archive.create_reader().read_history(request).ok()?;
+            if matches!(request, HistoryRequest::Excerpts(_)) {
+                let bit = rng.usize(..8 * bytes.len());
+                bytes[bit / 8] ^= 1 << (bit % 8);
+                altered_count += 1;
+            }
+            Some(bytes)
+        };
+        replica.fetch_with(DEMANDS_ONLY, alter_excerpts).unwrap();
+        assert!(!prepare_numbers(&mut replica.archive, [number], false));
+        replica.check_number(&source, number);
+    }
+    assert!(altered_count > 20, "{altered_count} excerpts were altered");
 }
 
 proptest! {
