@@ -145,6 +145,9 @@ impl ReplicaConfig {
         if let Err(cause) = StoreLayout::check_stores(urls, &self.head_stores, self.slots) {
             return Some(cause);
         }
+        if self.storage.index.max_filter_read_rate == 0 {
+            return Some("max_filter_read_rate is 0: use 1 or more".into());
+        }
         if self.max_history_rate == 0 {
             return Some("max_history_rate is 0: use 1 or more".into());
         }

@@ -149,6 +149,8 @@ pub enum Mutant {
     ReleasesFaultyLeafHashes,
     /// P3: a lookup that needs bytes which a partial archive lacks finds no binding.
     TreatsUnfetchedAsUnbound,
+    /// P3: a key's filter lacks the requests of one partition.
+    OmitsPartitionFromKeyFilter,
     /// A second vote of one person counts toward an approval.
     CountsPersonTwice,
     /// A restore keeps the required approvals and the retirements of its data, whatever the records hold.

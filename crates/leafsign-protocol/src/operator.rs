@@ -514,6 +514,9 @@ pub struct ReplicaStatus {
     /// The names of the connected signers whose TLS certificates have expired.
     #[serde(default)]
     pub expired_signers: Appended<std::collections::BTreeSet<String>>,
+    /// The keys whose request filters it is still building after its start. Their requests read the disk.
+    #[serde(default)]
+    pub unfiltered_key_count: Appended<u64>,
 }
 
 /// A replica's copy of a peer's archive.

@@ -119,7 +119,8 @@ fn main() -> Result<()> {
     }
     measure_warm_retries(&archive, binding_count)?;
     for _ in 0..2 {
-        archive.review_filters((0..KEY_COUNT).map(|number| create_binding(number).key_id))?;
+        archive
+            .review_filters((0..KEY_COUNT).map(|number| create_binding(number).key_id), Vec::new)?;
         archive.wait_for_indexes()?;
     }
     report_memory("all keys retired", &archive)?;

@@ -55,11 +55,13 @@ pub struct StorageOptions {
     pub index: IndexOptions,
 }
 
-/// Settings of the archive's request index. Only tests lower any but `max_filter_len`.
+/// Settings of the archive's request index. Only tests lower any but the first two.
 #[derive(Clone, Copy, Debug)]
 pub struct IndexOptions {
     /// Bytes of memory for the filters. A lookup without a filter reads the disk.
     pub max_filter_len: u64,
+    /// Bytes per second that the building of filters reads. It must not be 0. A read counts as at least 64 KiB.
+    pub max_filter_read_rate: u64,
     /// The chunks of a *full* run, a power of 4. It bounds the duration, the temporary disk space and
     /// the temporary memory of one merge.
     pub max_run_chunk_count: u64,
@@ -73,6 +75,7 @@ impl Default for IndexOptions {
     fn default() -> Self {
         Self {
             max_filter_len: 5 << 30,
+            max_filter_read_rate: 96 << 20,
             max_run_chunk_count: 4096,
             max_partition_entry_count: 1 << 26,
             max_awaited_read_count: 16,

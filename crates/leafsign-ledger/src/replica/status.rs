@@ -109,6 +109,7 @@ impl Replica {
             key_encryption: Appended(Some(self.describe_key_encryption())),
             membership: Appended(Some(self.describe_membership())),
             expired_signers: Appended(self.signers.list_expired_names()),
+            unfiltered_key_count: Appended(0),
             pending_move: Appended(self.describe_pending_move()),
             archive_verification: Appended(self.describe_prefix_verification()),
         }

@@ -25,7 +25,7 @@ use crate::consensus::Entry;
 use crate::disk::{CopyProgress, read_checkpoint, return_copied_segments};
 use crate::migration::void::BindingScan;
 use crate::state::{
-    AuditHasher, Batch, Decision, Effects, LedgerState, Lookup, MICROS_PER_SECOND, Records,
+    AuditHasher, Batch, Decision, Effects, Key, LedgerState, Lookup, MICROS_PER_SECOND, Records,
     SignBatch, Verdict,
 };
 use crate::storage::{Archive, FileSystem, HistoryRequest, StorageError};
@@ -434,7 +434,17 @@ impl Applier {
         self.blocked_marks.clear();
         (self.decoded_entries, self.entry_demands) = Default::default();
         self.state.audit_head.set_hasher(self.context.is_parallel.then(AuditHasher::start));
-        self.check_state()
+        self.check_state()?;
+        Ok(self.review_filters()?)
+    }
+
+    fn review_filters(&mut self) -> Result<(), StorageError> {
+        let (keys, wall_time_ms) = (self.state.keys.clone(), self.state.header.clock.wall_time_ms);
+        let list_peak_rates = move || {
+            let get_rate = |key: &Key| key.get_peaks(wall_time_ms).leaves_per_second;
+            keys.iter().map(|key| (key.identity.id.0, get_rate(key))).collect()
+        };
+        self.archive.review_filters(self.key_sampler.list_exhausted_ids(), list_peak_rates)
     }
 
     fn check_state(&self) -> Result<(), ReplicaError> {
@@ -493,7 +503,7 @@ impl Applier {
             self.archive.enable_partitions();
         }
         if get_period(&self.state) != first_period {
-            self.archive.review_filters(self.key_sampler.list_exhausted_ids())?;
+            self.review_filters()?;
         }
         let snapshot = effects.needs_state().then(|| self.take_snapshot());
         outputs.push(Completion::Applied { summary: self.get_summary(), effects, snapshot }.into());

@@ -147,6 +147,7 @@ impl Applier {
             if let Some(generation) = &mut status.generation.0 {
                 generation.lacks_sectors_backup = state.lacks_sectors_backup();
             }
+            status.unfiltered_key_count.0 = context.get_archive().count_unfiltered_keys() as u64;
             if is_ready {
                 status.audit_head = Some(state.audit_head.wait_for_head());
                 snapshot.count_leased_leaves(&mut status);

@@ -53,6 +53,8 @@ use self::checksums::Checksums;
 use self::frame::Anchor;
 pub use self::frame::{HistoryHash, get_whole_records_len};
 use self::index::partition::HashRange;
+#[cfg(test)]
+pub(crate) use self::index::partition::remove_partition_entries;
 pub use self::index::{CachedIdHash, IndexFileVerifier, PlannedLookup, TermHasher};
 use self::index::{Catalog, RequestIndex};
 pub use self::index_check::{IndexCheck, IndexCheckStep};
@@ -261,10 +263,15 @@ impl Archive {
         self.index.lock().is_deferred(request)
     }
 
-    /// Gives the filters' memory to the keys with the most lookups, and frees that of idle keys.
-    /// Call it every 5 s. One of `exhausted_keys` counts as idle unless it has many lookups.
-    pub fn review_filters(&mut self, exhausted_keys: impl IntoIterator<Item = u64>) -> Result<()> {
-        self.index.get_mut().review_filters(exhausted_keys)
+    /// Gives the filters' memory to the keys with the most lookups, and the rest to the other keys of
+    /// `list_peak_rates`, by their highest recent rates per second. A worker calls that, and builds the filters.
+    /// Call it every 5 s. One of `exhausted_keys` gets no filter unless it has many lookups.
+    pub fn review_filters(
+        &mut self,
+        exhausted_keys: impl IntoIterator<Item = u64>,
+        list_peak_rates: impl FnOnce() -> Vec<(u64, u64)> + Send + 'static,
+    ) -> Result<()> {
+        self.index.get_mut().review_filters(exhausted_keys, list_peak_rates)
     }
 
     /// Lets the archive write partitions and pages of checksums, which release 0.4.0 does not know.

@@ -31,6 +31,12 @@ impl ArchiveReader {
         self.catalog.get_filter_len()
     }
 
+    /// Returns how many keys still lack the filters that the first [`crate::Archive::review_filters`] after
+    /// the loading of the index has granted. Before that review it returns 1, if there is an index file.
+    pub fn count_unfiltered_keys(&self) -> usize {
+        self.catalog.count_unfiltered_keys()
+    }
+
     /// Returns whole, verified records from `offset` that end by `end`: as many as fit in
     /// `max_len` bytes, but at least one. Returns no bytes if `offset == end`.
     pub fn read_raw(&self, offset: u64, end: u64, max_len: usize) -> Result<Vec<u8>> {

@@ -20,6 +20,7 @@ pub(super) const ARCHIVE_SEGMENT_LEN: u64 = 64 << 10;
 const PARTIAL_SEGMENT_LEN: u64 = 2 << 10;
 const SMALL_INDEX: IndexOptions = IndexOptions {
     max_filter_len: 600,
+    max_filter_read_rate: u64::MAX,
     max_run_chunk_count: 1,
     max_partition_entry_count: 64,
     max_awaited_read_count: 1,

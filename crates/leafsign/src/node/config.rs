@@ -62,6 +62,8 @@ pub struct LedgerConfig {
     pub max_history_rate: Option<u64>,
     /// See [`leafsign_ledger::storage::IndexOptions::max_filter_len`].
     pub max_filter_len: Option<u64>,
+    /// See [`leafsign_ledger::storage::IndexOptions::max_filter_read_rate`].
+    pub max_filter_read_rate: Option<u64>,
     /// See [`ReplicaConfig::login_table_len`].
     pub login_table_len: Option<usize>,
 }
@@ -132,6 +134,8 @@ impl LedgerConfig {
         config.login_table_len = self.login_table_len.unwrap_or(config.login_table_len);
         let index = &mut config.storage.index;
         index.max_filter_len = self.max_filter_len.unwrap_or(index.max_filter_len);
+        index.max_filter_read_rate =
+            self.max_filter_read_rate.unwrap_or(index.max_filter_read_rate);
         config.storage.thread_count = std::thread::available_parallelism()?.get();
         Ok(config)
     }

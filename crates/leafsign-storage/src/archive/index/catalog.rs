@@ -6,12 +6,15 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::builder::{Builder, MERGE_FAN_IN};
 use super::filter_budget::{FilterBudget, KeyUsage};
+use super::filter_queue::FilterQueue;
 use super::filters::Filters;
+use super::key_filter::KeyFilter;
 use super::partition::{HashRange, Partition};
 use super::partition_set::PartitionSet;
 use super::run::{Coverage, Footer, Run};
@@ -24,6 +27,9 @@ use crate::{IndexOptions, Result, StorageError, StorageOptions};
 
 /// Closed chunks without a run, above which a copy or a rebuild waits.
 const MAX_PENDING_CHUNK_COUNT: u64 = 4;
+
+/// Runs on the thread of the review, since it can visit every key.
+pub type MeasureUsage = Box<dyn FnOnce() -> KeyUsage + Send>;
 
 pub struct Catalog {
     pub segments: Arc<Segments>,
@@ -79,9 +85,8 @@ struct State {
     /// The first record of each zone after `runs`.
     zone_starts: BTreeSet<u64>,
     /// What the next review of the filters needs, if one is due.
-    key_usage: Option<KeyUsage>,
-    /// Keys that wait for a new key filter.
-    unfiltered_keys: BTreeSet<u64>,
+    key_usage: Option<MeasureUsage>,
+    filter_queue: FilterQueue,
     /// Keys with a filter that is waiting to be loaded.
     loading_keys: BTreeSet<u64>,
     /// The chunks of the running tasks.
@@ -105,7 +110,7 @@ enum Task {
     MergePartition(HashRange),
     LoadFilters { key_id: u64 },
     BuildKeyFilter { key_id: u64 },
-    ReviewFilters(KeyUsage),
+    ReviewFilters(MeasureUsage),
     Free(#[expect(dead_code, reason = "it is only dropped")] Box<dyn Send>),
 }
 
@@ -283,8 +288,20 @@ impl Catalog {
         state.has_workers
     }
 
+    /// Implements `ArchiveReader::count_unfiltered_keys`.
+    pub fn count_unfiltered_keys(&self) -> usize {
+        let state = self.state.lock();
+        state.filter_queue.count_initial_keys().unwrap_or(usize::from(!state.runs.is_empty()))
+    }
+
+    /// Returns whether a key filter can still repeat an error of another archive's partitions.
+    pub fn has_adopted_filter(&self) -> bool {
+        self.state.lock().partitions.has_remote_partition()
+            || !self.filters.list_adopted_keys().is_empty()
+    }
+
     /// Replaces a review that has not started.
-    pub(super) fn request_review(&self, usage: KeyUsage) {
+    pub(super) fn request_review(&self, usage: MeasureUsage) {
         self.update_state(|state| state.key_usage = Some(usage));
     }
 
@@ -329,7 +346,7 @@ impl Catalog {
                 || self.find_remote_run_task(state).is_some()
                 || self.find_partition_task(state).is_some()
                 || !state.loading_keys.is_empty()
-                || !state.unfiltered_keys.is_empty()
+                || !state.filter_queue.is_empty()
                 || state.key_usage.is_some()
                 || !state.garbage.is_empty();
             has_task && state.has_workers && state.failure.is_none()
@@ -377,7 +394,7 @@ impl Catalog {
                 .or_else(|| state.key_usage.take().map(Task::ReviewFilters))
                 .or_else(|| Some(Task::LoadFilters { key_id: state.loading_keys.pop_first()? })),
             TaskKind::BuildKeyFilter => {
-                Some(Task::BuildKeyFilter { key_id: state.unfiltered_keys.pop_first()? })
+                Some(Task::BuildKeyFilter { key_id: state.filter_queue.find_next_key()? })
             }
         }
     }
@@ -451,31 +468,59 @@ impl Catalog {
             Task::MergePartition(range) => {
                 self.install_partition(builder.merge_partition(&self.get_view().partitions, range)?)
             }
-            Task::LoadFilters { key_id } => self.load_run_filters(key_id),
-            Task::BuildKeyFilter { key_id } => self.replace_key_filter(&builder, key_id),
+            Task::LoadFilters { key_id } => self.load_run_filters(key_id, None),
+            Task::BuildKeyFilter { key_id } => self.build_filters(&builder, key_id),
             Task::ReviewFilters(usage) => {
                 let max_len = self.state.lock().options.max_filter_len;
-                let key_ids = self.review_filters(usage, max_len);
-                self.update_state(|state| state.unfiltered_keys = key_ids.into_iter().collect());
+                let key_ids = self.review_filters(usage(), max_len);
+                self.update_state(|state| state.filter_queue.replace_keys(key_ids));
                 Ok(())
             }
             Task::Free(_) => Ok(()),
         }
     }
 
-    fn replace_key_filter(&self, builder: &Builder<'_>, key_id: u64) -> Result<()> {
-        let view = self.get_view();
-        // A review during the previous build has requested it again.
-        let Some(grade) = self.find_due_grade(&view, key_id) else { return Ok(()) };
-        // The budget has no room for both.
-        let old_filter = self.filters.key_filters.write().remove(&key_id);
-        drop(old_filter);
-        let filter = Arc::new(builder.build_key_filter(&view.partitions, key_id, grade)?);
-        let state = self.state.lock();
-        if state.content_version == view.content_version {
-            self.filters.key_filters.write().insert(key_id, filter);
+    /// Runs the next step of the filters of `key_id`.
+    fn build_filters(&self, builder: &Builder<'_>, key_id: u64) -> Result<()> {
+        let options = self.state.lock().options;
+        let pace_read = |len| {
+            let mut state = self.state.lock();
+            // A simulation must not depend on the clock.
+            if state.has_workers {
+                let time = state.filter_queue.schedule_read(
+                    Instant::now(),
+                    len,
+                    options.max_filter_read_rate,
+                );
+                let is_early = |_: &mut State| {
+                    Instant::now() < time && !self.is_stopping.load(Ordering::Relaxed)
+                };
+                self.state_changed.wait_while_until(&mut state, is_early, time);
+            }
+            builder.check_cancellation()
+        };
+        let result = self.run_filter_step(key_id, options.max_filter_len, pace_read);
+        if !matches!(result, Ok(true)) {
+            let mut state = self.state.lock();
+            state.filter_queue.finish_key(key_id);
+            // The archive would stay partial while it has this filter.
+            if !state.partitions.has_remote_partition()
+                && self.filters.find_key_filter(key_id).is_some_and(|it| it.is_adopted())
+            {
+                self.filters.key_filters.write().remove(&key_id);
+            }
         }
-        Ok(())
+        result.map(drop)
+    }
+
+    /// Drops `filter` instead if the index has changed since `view`, so that it may lack a request.
+    pub(super) fn install_key_filter(&self, key_id: u64, filter: KeyFilter, view: &IndexView) {
+        let state = self.state.lock();
+        let is_current = state.content_version == view.content_version
+            && state.partitions.has_remote_partition() == view.partitions.has_remote_partition();
+        let replaced =
+            is_current.then(|| self.filters.key_filters.write().insert(key_id, filter.into()));
+        drop((state, replaced));
     }
 
     /// Makes `partition` apply to its range, and removes the file of a wider one that is no longer used.
@@ -484,6 +529,10 @@ impl Catalog {
         let old_set = state.partitions.clone();
         Arc::make_mut(&mut state.partitions).insert_partition(partition);
         let new_set = state.partitions.clone();
+        if old_set.has_remote_partition() && !new_set.has_remote_partition() {
+            state.filter_queue.append_keys(self.filters.list_adopted_keys());
+            state.filter_queue.expect_new_filters();
+        }
         self.version.fetch_add(1, Ordering::Release);
         drop(state);
         let used_ranges = BTreeSet::from_iter(new_set.list_partitions().map(|it| it.range));
@@ -500,6 +549,7 @@ impl Catalog {
         if matches!(&replaced[..], [rebuilt] if rebuilt.id != run.id) {
             state.content_version += 1;
             self.filters.key_filters.write().clear();
+            state.filter_queue.expect_new_filters();
         }
         if let Some(partitions) = state.partitions.with_runs(&state.runs, &state.options) {
             state.partitions = partitions.into();

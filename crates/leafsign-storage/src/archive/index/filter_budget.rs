@@ -1,4 +1,6 @@
 //! Chooses the keys whose filters are in memory. A lookup without a filter reads the disk instead.
+//!
+//! Every key gets its filters while memory is free, since a step of the load leaves no time to build them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,18 +8,22 @@ use super::key_filter::{FALSE_POSITIVE_RATES, MAX_GRADE};
 
 /// The weight that a lookup keeps at each review. With a review every 5 s, it halves in a minute.
 const DECAY_FACTOR: f64 = 0.944;
-/// A key is idle below this weight, which a single lookup has after 10 minutes.
+/// A key without a peak rate is idle below this weight, which a single lookup has after 10 minutes.
 const MIN_WEIGHT: f64 = 1.0 / 1024.0;
 /// An exhausted key has filters only with this many lookups between two reviews.
 const MIN_EXHAUSTED_LOOKUP_COUNT: u32 = 256;
-/// Building this many bytes of a key filter costs about as much as one page read.
-const BUILT_LEN_PER_READ: f64 = 16384.0;
+/// The weight of a steady rate of one lookup a second.
+const WEIGHT_PER_RATE: f64 = 5.0 / (1.0 - DECAY_FACTOR);
+/// A key's peak rate counts as this fraction of a present one, so that the keys in use come first.
+const PEAK_FACTOR: f64 = 1.0 / 16.0;
+/// From this many lookups a second, a key keeps a filter that is too long until that is replaced.
+const MIN_BUSY_RATE: f64 = 20.0;
 /// A loaded filter yields only to one that saves this many times the reads per byte.
 const HYSTERESIS_FACTOR: f64 = 2.0;
 /// A run's table needs a fence page and an entry page.
 const READS_PER_RUN: f64 = 2.0;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct FilterBudget {
     /// The bytes that no grant has taken.
     free_len: u64,
@@ -32,6 +38,8 @@ pub struct Grant {
     pub has_run_filters: bool,
     /// It is 0 without a key filter.
     pub key_filter_grade: usize,
+    /// See [`MIN_BUSY_RATE`].
+    pub is_busy: bool,
 }
 
 /// What the filters of one key would take.
@@ -40,6 +48,8 @@ pub struct FilterLens {
     /// The runs that have the key, and that no partition covers.
     pub run_count: u32,
     pub run_filters_len: u64,
+    /// Whether one of those filters is on this disk, and not in memory.
+    pub lacks_run_filter: bool,
     /// At the highest grade. It is 0 if no partition has the key.
     pub key_filter_len: u64,
 }
@@ -49,11 +59,16 @@ pub struct FilterLens {
 pub struct KeyUsage {
     pub lookup_counts: BTreeMap<u64, u32>,
     pub exhausted_keys: BTreeSet<u64>,
+    /// The highest recent rate of each key that may get requests, per second. It can be 0.
+    pub peak_rates: BTreeMap<u64, u64>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct KeyUse {
+    /// Of the recent lookups.
     weight: f64,
+    /// Of the peak rate.
+    peak_weight: f64,
     grant: Grant,
 }
 
@@ -72,12 +87,17 @@ impl FilterBudget {
         self.keys.iter().map(|(key_id, key)| (*key_id, key.grant))
     }
 
+    /// Returns the sum of the weights of `key_id`, which is 0 for an idle key.
+    pub fn get_weight(&self, key_id: u64) -> f64 {
+        self.keys.get(&key_id).map_or(0.0, |key| key.weight + key.peak_weight)
+    }
+
     /// Grants an idle key its run filters at once, if they fit.
     pub fn admit_key(&mut self, key_id: u64, lens: FilterLens) -> Grant {
         self.find_grant(key_id).unwrap_or_else(|| {
             let has_run_filters = self.take_bytes(lens.run_filters_len);
-            let grant = Grant { has_run_filters, key_filter_grade: 0 };
-            self.keys.insert(key_id, KeyUse { weight: 1.0, grant });
+            let grant = Grant { has_run_filters, ..Grant::default() };
+            self.keys.insert(key_id, KeyUse { weight: 1.0, peak_weight: 0.0, grant });
             grant
         })
     }
@@ -90,31 +110,37 @@ impl FilterBudget {
         usage: KeyUsage,
         lens: &BTreeMap<u64, FilterLens>,
     ) {
-        let KeyUsage { lookup_counts, mut exhausted_keys } = usage;
+        let KeyUsage { lookup_counts, mut exhausted_keys, peak_rates } = usage;
         exhausted_keys.retain(|it| lookup_counts.get(it) < Some(&MIN_EXHAUSTED_LOOKUP_COUNT));
         (self.free_len, self.denied_keys) = (max_len, exhausted_keys);
-        self.keys.values_mut().for_each(|key| key.weight *= DECAY_FACTOR);
+        self.keys
+            .values_mut()
+            .for_each(|key| (key.weight, key.peak_weight) = (key.weight * DECAY_FACTOR, 0.0));
+        for (key_id, rate) in peak_rates {
+            self.keys.entry(key_id).or_default().peak_weight =
+                1.0 + rate as f64 * PEAK_FACTOR * WEIGHT_PER_RATE;
+        }
         for (key_id, count) in lookup_counts {
             self.keys.entry(key_id).or_default().weight += f64::from(count);
         }
         self.keys.retain(|key_id, key| {
-            key.weight >= MIN_WEIGHT
+            key.weight + key.peak_weight >= MIN_WEIGHT
                 && lens.contains_key(key_id)
                 && !self.denied_keys.contains(key_id)
         });
         let mut candidates = Vec::new();
-        for (&key_id, KeyUse { weight, grant }) in &mut self.keys {
-            let FilterLens { run_count, run_filters_len, key_filter_len } = lens[&key_id];
-            let Grant { has_run_filters, key_filter_grade } = std::mem::take(grant);
+        for (&key_id, KeyUse { weight, peak_weight, grant }) in &mut self.keys {
+            let FilterLens { run_count, run_filters_len, key_filter_len, .. } = lens[&key_id];
+            let Grant { has_run_filters, key_filter_grade, .. } = std::mem::take(grant);
+            grant.is_busy = *weight >= MIN_BUSY_RATE * WEIGHT_PER_RATE;
             let compute_score = |read_count: f64, len: u64, is_loaded: bool| {
                 let factor = if is_loaded { HYSTERESIS_FACTOR } else { 1.0 };
-                factor * *weight * read_count / len.max(1) as f64
+                factor * (*weight + *peak_weight) * read_count / len.max(1) as f64
             };
             let read_count = READS_PER_RUN * f64::from(run_count.max(1));
             let score = compute_score(read_count, run_filters_len, has_run_filters);
             candidates.push((score, key_id, run_filters_len, None));
-            let repays_build = *weight * BUILT_LEN_PER_READ >= key_filter_len as f64;
-            if key_filter_len > 0 && (key_filter_grade > 0 || repays_build) {
+            if key_filter_len > 0 {
                 // Each grade adds as many bytes as the one before, and saves fewer reads.
                 let len = key_filter_len.div_ceil(MAX_GRADE as u64);
                 for grade in 1..=MAX_GRADE {
@@ -146,8 +172,12 @@ mod tests {
     use super::*;
 
     const MB: u64 = 1 << 20;
-    const LENS: FilterLens =
-        FilterLens { run_count: 4, run_filters_len: MB, key_filter_len: 100 * MB };
+    const LENS: FilterLens = FilterLens {
+        run_count: 4,
+        run_filters_len: MB,
+        lacks_run_filter: false,
+        key_filter_len: 100 * MB,
+    };
 
     /// Returns the keys with run filters, and those with a key filter.
     fn review(budget: &mut FilterBudget, max_len: u64, counts: &[(u64, u32)]) -> [Vec<u64>; 2] {
@@ -187,12 +217,24 @@ mod tests {
     }
 
     #[test]
-    fn builds_no_key_filter_for_few_lookups() {
-        assert_eq!(review(&mut FilterBudget::default(), u64::MAX, &[(1, 100)]), [vec![1], vec![]]);
+    fn grants_the_filters_of_idle_keys_by_their_peaks_until_a_busy_key_needs_the_memory() {
+        let mut budget = FilterBudget::default();
+        let mut review_peaks = |max_len, counts: &[(u64, u32)]| {
+            let usage = KeyUsage {
+                lookup_counts: counts.iter().copied().collect(),
+                peak_rates: [(1, 0), (2, 12_000), (3, 10)].into(),
+                ..KeyUsage::default()
+            };
+            budget.review_grants(max_len, usage, &(0..10).map(|key_id| (key_id, LENS)).collect());
+            [1, 2, 3].map(|key_id| budget.find_grant(key_id).unwrap().key_filter_grade)
+        };
+        (0..1000).for_each(|_| assert_eq!(review_peaks(400 * MB, &[]), [3, 3, 3]));
+        assert_eq!(review_peaks(110 * MB, &[]), [0, 3, 0]);
+        assert_eq!(review_peaks(110 * MB, &[(1, 60_000)]), [1, 2, 0]);
     }
 
     #[test]
-    fn frees_the_filters_of_an_idle_key() {
+    fn frees_the_filters_of_an_idle_key_without_a_peak_rate() {
         let mut budget = FilterBudget::default();
         review(&mut budget, u64::MAX, &[(1, 1)]);
         let is_loaded = |_: &u32| !review(&mut budget, u64::MAX, &[])[0].is_empty();

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 
 use super::Catalog;
 use super::filter::Filter;
-use super::filter_budget::KeyUsage;
+use super::filter_budget::{FilterBudget, Grant, KeyUsage};
 use super::key_filter::KeyFilter;
 use super::run::Run;
 use super::view::IndexView;
@@ -59,47 +59,106 @@ impl Catalog {
         Ok(Some(filter))
     }
 
-    pub(super) fn load_run_filters(&self, key_id: u64) -> Result<()> {
+    /// Loads the run filters of `key_id`. Only those that a lookup waits for are fetched, and only the
+    /// others pass `pace_read`.
+    pub(super) fn load_run_filters(
+        &self,
+        key_id: u64,
+        mut pace_read: Option<&mut dyn FnMut(u64) -> Result<()>>,
+    ) -> Result<()> {
         let (view, filters) = (self.get_view(), &self.filters);
         for (index, run) in view.runs.iter().enumerate() {
             if filters.needs_run_filter(&view, index, key_id)
                 && let Some(key_index) = run.find_key(key_id)
                 && !run.filters.read().contains_key(&key_id)
+                && (pace_read.is_none() || run.has_fetched_filter(key_index))
             {
-                match run.read_filter(key_index) {
+                let filter = match run.read_filter(key_index) {
                     // The later runs demand theirs in the same round trip.
-                    Err(StorageError::NotFetched { .. }) => {}
-                    filter => _ = run.filters.write().insert(key_id, filter?),
-                }
+                    Err(StorageError::NotFetched { .. }) => continue,
+                    filter => filter?,
+                };
+                let len = filter.as_bytes().len() as u64;
+                run.filters.write().insert(key_id, filter);
+                pace_read.as_mut().map_or(Ok(()), |pace_read| pace_read(len))?;
             }
         }
         Ok(())
     }
 
-    /// Frees the filters that have lost their grant or their use. Returns the keys that need a new key filter.
-    pub(super) fn review_filters(&self, usage: KeyUsage, max_len: u64) -> Vec<u64> {
+    /// Frees the filters that have lost their grant or their use. Returns the keys that lack a granted
+    /// filter, in the order of their builds.
+    pub(super) fn review_filters(&self, mut usage: KeyUsage, max_len: u64) -> Vec<u64> {
         let (view, filters) = (self.get_view(), &self.filters);
-        let mut key_ids = Vec::from_iter(filters.budget.lock().list_keys().map(|it| it.0));
-        key_ids.extend(usage.lookup_counts.keys());
+        // Lookups need the lock, and a review takes longer with each key.
+        let mut budget = filters.budget.lock().clone();
+        let used_keys =
+            budget.list_keys().map(|it| it.0).chain(usage.lookup_counts.keys().copied());
         let mut lens = BTreeMap::new();
-        for key_id in key_ids {
+        for key_id in used_keys.chain(usage.peak_rates.keys().copied()) {
             lens.entry(key_id).or_insert_with(|| filters.measure_filters(&view, key_id));
         }
-        let max_len = max_len.saturating_sub(measure_fences(&view));
-        let mut budget = filters.budget.lock();
-        budget.review_grants(max_len, usage, &lens);
-        let grants = HashMap::from_iter(budget.list_keys());
-        drop(budget);
+        usage
+            .peak_rates
+            .retain(|key_id, _| lens[key_id].run_filters_len + lens[key_id].key_filter_len > 0);
+        budget.review_grants(max_len.saturating_sub(measure_fences(&view)), usage, &lens);
+        let mut reviewed = budget.clone();
+        std::mem::swap(&mut *filters.budget.lock(), &mut reviewed);
+        self.free_ungranted_filters(&view, &budget);
 
+        let is_fetched = view.partitions.is_fetched();
+        let mut due_keys = Vec::from_iter(budget.list_keys().filter_map(|(key_id, grant)| {
+            let (filter, grade) = (filters.find_key_filter(key_id), grant.key_filter_grade);
+            let is_outdated =
+                |it: &Arc<KeyFilter>| it.find_outdated_shard(&view.partitions, grade).is_some();
+            let is_due = grant.has_run_filters && lens[&key_id].lacks_run_filter
+                || is_fetched && grade > 0 && filter.as_ref().is_none_or(is_outdated);
+            // The other keys need the memory that its replacement frees.
+            let is_too_long = filter.is_some_and(|it| it.get_highest_grade() > grade);
+            is_due.then(|| (key_id, is_too_long, budget.get_weight(key_id)))
+        }));
+        due_keys.sort_by(|left, right| right.1.cmp(&left.1).then(right.2.total_cmp(&left.2)));
+        due_keys.into_iter().map(|(key_id, ..)| key_id).collect()
+    }
+
+    /// Loads the granted run filters of `key_id`, and builds one shard of its key filter. Returns whether
+    /// another step is needed.
+    pub(super) fn run_filter_step(
+        &self,
+        key_id: u64,
+        max_total_len: u64,
+        mut pace_read: impl FnMut(u64) -> Result<()>,
+    ) -> Result<bool> {
+        let grant = self.filters.budget.lock().find_grant(key_id).unwrap_or_default();
+        if grant.has_run_filters {
+            self.load_run_filters(key_id, Some(&mut pace_read))?;
+        }
+        let (view, grade) = (self.get_view(), grant.key_filter_grade);
+        let set = &view.partitions;
+        if grade == 0 || set.has_remote_partition() && !set.is_fetched() {
+            return Ok(false);
+        }
+        let filter = self.filters.find_key_filter(key_id);
+        let len = KeyFilter::compute_len(set.count_bindings(key_id), grade);
+        let filter = filter.unwrap_or_else(|| KeyFilter::new(len, max_total_len).into());
+        let Some(index) = filter.find_outdated_shard(set, grade) else { return Ok(false) };
+        let shard = filter.build_shard(set, (key_id, index), grade, pace_read)?;
+        self.install_key_filter(key_id, filter.with_shard(index, shard), &view);
+        Ok(true)
+    }
+
+    fn free_ungranted_filters(&self, view: &IndexView, budget: &FilterBudget) {
         // Each `removed` is freed after its lock is released.
+        let grants = HashMap::from_iter(budget.list_keys());
         let get_grant = |key_id: &u64| grants.get(key_id).copied().unwrap_or_default();
         let lacks_grant = |key_id: &u64, filter: &mut Arc<KeyFilter>| {
-            filter.grade > get_grant(key_id).key_filter_grade
+            let Grant { key_filter_grade: grade, is_busy, .. } = get_grant(key_id);
+            filter.get_highest_grade() > grade && !(is_busy && grade > 0)
         };
-        let removed = Vec::from_iter(filters.key_filters.write().extract_if(lacks_grant));
+        let removed = Vec::from_iter(self.filters.key_filters.write().extract_if(lacks_grant));
         drop(removed);
         let covered_lens = HashMap::from_iter(
-            filters.key_filters.read().iter().map(|(key_id, it)| (*key_id, it.covered_len)),
+            self.filters.key_filters.read().iter().map(|(key_id, it)| (*key_id, it.covered_len)),
         );
         for (index, run) in view.runs.iter().enumerate() {
             let is_lacked = view.partitions.get_lacking_fraction(index) > 0.0;
@@ -112,16 +171,6 @@ impl Catalog {
             let removed = Vec::from_iter(run.filters.write().extract_if(is_unused));
             drop(removed);
         }
-        lens.into_keys().filter(|key_id| self.find_due_grade(&view, *key_id).is_some()).collect()
-    }
-
-    /// Returns the grade of the key filter that `key_id` is granted, unless it has an up-to-date one.
-    pub(super) fn find_due_grade(&self, view: &IndexView, key_id: u64) -> Option<usize> {
-        let grade = self.filters.budget.lock().find_grant(key_id)?.key_filter_grade;
-        let is_current = self.filters.find_key_filter(key_id).is_some_and(|filter| {
-            filter.grade == grade && filter.covered_len >= view.partitions.get_covered_len()
-        });
-        (grade > 0 && !is_current).then_some(grade)
     }
 }
 

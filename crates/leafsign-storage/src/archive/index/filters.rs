@@ -29,6 +29,16 @@ impl Filters {
         self.key_filters.read().get(&key_id).cloned()
     }
 
+    /// Returns the keys whose filter was built from another archive's partitions.
+    pub fn list_adopted_keys(&self) -> Vec<u64> {
+        let key_filters = self.key_filters.read();
+        key_filters
+            .iter()
+            .filter(|(_, filter)| filter.is_adopted())
+            .map(|(key_id, _)| *key_id)
+            .collect()
+    }
+
     /// Removes the filters of a new `run` that their keys have no grant for.
     pub fn remove_ungranted(&self, run: &Run) {
         let budget = self.budget.lock();
@@ -62,6 +72,8 @@ impl Filters {
                 let len = Filter::compute_len(run.footer.keys[key_index].binding_count);
                 lens.run_filters_len += len as u64 + FILTER_OVERHEAD_LEN;
                 lens.run_count += 1;
+                lens.lacks_run_filter |=
+                    !run.filters.read().contains_key(&key_id) && run.has_fetched_filter(key_index);
             }
         }
         let binding_count = view.partitions.count_bindings(key_id);

@@ -11,7 +11,7 @@
 //! | `memtable`, `recent`, `offset_cache`, `tail` | the latest requests |
 //! | `run`, `run_file`, `table`, `filter`, `builder` | the runs |
 //! | `partition`, `page`, `partition_set`, `partition_merge`, `key_filter` | the partitions |
-//! | `filter_budget`, `filters` | which filters are in memory |
+//! | `filter_budget`, `filter_queue`, `filters` | which filters are in memory |
 //! | `catalog`, `view` | the files in use, and the background tasks |
 //! | `prepare`, `probes`, `read_pool`, `read_ahead`, `wait_limit`, `result_cache` | the reads before a batch of lookups |
 //! | `lookup`, `placeholders` | one exact lookup |
@@ -22,6 +22,7 @@ mod catalog;
 mod filter;
 mod filter_budget;
 mod filter_loading;
+mod filter_queue;
 mod filters;
 mod key_filter;
 mod lookup;
@@ -289,12 +290,19 @@ impl RequestIndex {
     }
 
     /// Implements `Archive::review_filters`.
-    pub fn review_filters(&mut self, exhausted_keys: impl IntoIterator<Item = u64>) -> Result<()> {
+    pub fn review_filters(
+        &mut self,
+        exhausted_keys: impl IntoIterator<Item = u64>,
+        list_peak_rates: impl FnOnce() -> Vec<(u64, u64)> + Send + 'static,
+    ) -> Result<()> {
         self.results.expire_retries();
-        self.catalog.request_review(KeyUsage {
-            lookup_counts: self.lookup_counts.drain().collect(),
-            exhausted_keys: exhausted_keys.into_iter().collect(),
-        });
+        let lookup_counts = self.lookup_counts.drain().collect();
+        let exhausted_keys = exhausted_keys.into_iter().collect();
+        self.catalog.request_review(Box::new(move || KeyUsage {
+            lookup_counts,
+            exhausted_keys,
+            peak_rates: list_peak_rates().into_iter().collect(),
+        }));
         self.catalog.run_inline_tasks()
     }
 

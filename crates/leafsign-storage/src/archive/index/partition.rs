@@ -324,6 +324,20 @@ fn compute_index_width(run_ids: &[u64]) -> usize {
     run_ids.len().max(2).next_power_of_two().ilog2() as usize
 }
 
+/// Rewrites the partition `name` without half of its entries, as a merge with altered memory could.
+#[cfg(test)]
+pub fn remove_partition_entries(file_system: Arc<dyn FileSystem>, name: &str) {
+    let range = HashRange::parse_file_name(name).unwrap();
+    let partition = Partition::open(&*file_system, range).unwrap();
+    let mut writer =
+        PartitionWriter::create(file_system, range, partition.run_ids.clone()).unwrap();
+    let copy_entry = |it: PartitionEntry| {
+        if it.sort_key.is_multiple_of(2) { writer.append_entry(it) } else { Ok(()) }
+    };
+    partition.scan_entries(0..=u64::MAX, copy_entry).unwrap();
+    writer.finish().unwrap();
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;

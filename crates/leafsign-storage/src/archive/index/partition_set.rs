@@ -29,6 +29,8 @@ pub struct PartitionSet {
     slots: Vec<Slot>,
     /// For each of `full_runs`, the slots that do not cover it.
     lacking_counts: Vec<usize>,
+    /// Of the slots with a remote partition.
+    remote_count: usize,
 }
 
 /// What a lookup in one hash range searches.
@@ -57,6 +59,7 @@ impl Default for PartitionSet {
             binding_count: 0,
             slots: vec![Slot::default()],
             lacking_counts: Vec::new(),
+            remote_count: 0,
         }
     }
 }
@@ -113,6 +116,7 @@ impl PartitionSet {
             binding_counts: counts.into(),
             slots: vec![Slot::default(); self.slots.len()],
             lacking_counts: vec![self.slots.len(); full_runs.len()],
+            remote_count: 0,
         };
         for (number, slot) in self.slots.iter().enumerate() {
             set.replace_slot(number, Slot::new(slot.partition.clone(), full_runs));
@@ -160,6 +164,16 @@ impl PartitionSet {
     /// Returns at least the bindings of `key_id` in the full runs.
     pub fn count_bindings(&self, key_id: u64) -> u64 {
         self.binding_counts.get(&compute_key_group(key_id)).copied().unwrap_or(0)
+    }
+
+    /// Returns whether another archive has built any of the partitions.
+    pub fn has_remote_partition(&self) -> bool {
+        self.remote_count > 0
+    }
+
+    /// Returns whether no read of a partition needs a fetch.
+    pub fn is_fetched(&self) -> bool {
+        self.list_partitions().all(|it| it.file.has_range(&(0..it.file.get_len())))
     }
 
     /// Returns the end of the first runs that every slot covers.
@@ -222,12 +236,15 @@ impl PartitionSet {
         while self.get_depth() < depth {
             self.slots = self.slots.iter().flat_map(|slot| [slot.clone(), slot.clone()]).collect();
             self.lacking_counts.iter_mut().for_each(|count| *count *= 2);
+            self.remote_count *= 2;
         }
     }
 
     fn replace_slot(&mut self, number: usize, slot: Slot) {
         let runs = 0..self.full_runs.len();
         let old_slot = std::mem::replace(&mut self.slots[number], slot);
+        self.remote_count += usize::from(self.slots[number].is_remote());
+        self.remote_count -= usize::from(old_slot.is_remote());
         self.slots[number].list_uncovered(runs.clone()).for_each(|it| self.lacking_counts[it] += 1);
         old_slot.list_uncovered(runs).for_each(|index| self.lacking_counts[index] -= 1);
     }

@@ -130,6 +130,13 @@ impl Run {
         self.footer.keys.binary_search_by_key(&key_id, |key| key.key_id).ok()
     }
 
+    /// Returns whether [`Self::read_filter`] needs no fetch.
+    pub fn has_fetched_filter(&self, key_index: usize) -> bool {
+        let key = self.footer.keys[key_index];
+        let len = Filter::compute_len(key.binding_count);
+        self.file.has_range(&RunFile::locate_bytes(key.filter_position, len))
+    }
+
     pub fn read_filter(&self, key_index: usize) -> Result<Filter> {
         let key = self.footer.keys[key_index];
         let mut buffer = FilterBuffer::new(key.binding_count);

@@ -122,7 +122,8 @@ impl ArchiveReader {
         }
         let has_no_remote_file =
             |state: &State| state.missing_segments.is_empty() && state.index_files.is_empty();
-        if remote.state.lock().as_ref().is_some_and(has_no_remote_file) {
+        let is_fetched = remote.state.lock().as_ref().is_some_and(has_no_remote_file);
+        if is_fetched && !catalog.has_adopted_filter() {
             remote.remove_manifest()?;
             tracing::info!("the archive is a full copy");
         }

@@ -242,9 +242,9 @@ fn retired_key_has_no_filter_and_exact_lookups() {
     check_bindings(&archive, 1000, 1);
     let filter_len = archive.create_reader().get_filter_len();
     let get_filter_len = |archive: &Archive| archive.create_reader().get_filter_len();
-    (0..2).for_each(|_| archive.review_filters([0]).unwrap());
+    (0..2).for_each(|_| archive.review_filters([0], Vec::new).unwrap());
     assert!((1..filter_len).contains(&get_filter_len(&archive)));
-    (0..2).for_each(|_| archive.review_filters([0, 1]).unwrap());
+    (0..2).for_each(|_| archive.review_filters([0, 1], Vec::new).unwrap());
     // Merges must not bring the filters back.
     fill_archive(&mut archive, 1000..3000);
     check_bindings(&archive, 3000, 31);
@@ -259,7 +259,7 @@ fn retired_key_has_its_filters_while_new_ids_keep_coming() {
         for number in 0..lookup_count {
             assert_eq!(find_number(&archive, 4 * (1000 + number)).unwrap(), None);
         }
-        archive.review_filters([0]).unwrap();
+        archive.review_filters([0], Vec::new).unwrap();
         assert_eq!(find_number(&archive, 4000).unwrap(), None);
         archive.create_reader().get_filter_len() > 0
     };
@@ -354,7 +354,7 @@ impl ArchiveModel {
             }
             3..=4 => archive.flush()?,
             5 => _ = archive.append_blob(0, &vec![0; rng.usize(..10_000)])?,
-            6 => archive.review_filters([rng.u64(..4)])?,
+            6 => archive.review_filters([rng.u64(..4)], partitions::list_peak_rates)?,
             _ => {
                 for _ in 0..rng.u8(..60) {
                     let binding = create_binding(rng.u64(..Self::REQUEST_COUNT), rng.u64(..));

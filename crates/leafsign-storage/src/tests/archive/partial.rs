@@ -2,7 +2,7 @@
 
 use leafsign_protocol::{Mark, Slot};
 
-use super::partitions::{create_small_options, open_partitioned};
+use super::partitions::{create_small_options, list_peak_rates, open_partitioned};
 use super::*;
 use crate::{FetchLimits, FetchResult, HistoryRequest, RecordSource};
 
@@ -250,6 +250,35 @@ fn does_not_keep_an_index_that_lacks_a_request() {
     check_bindings(&replica.archive, COUNT, 1);
 }
 
+/// The runs are right, so their rebuilds change nothing. A filter from the fetched pages would outlast them.
+#[test]
+fn does_not_keep_a_filter_of_partitions_that_lack_requests() {
+    let mut source = Replica::create_full(1);
+    let name = &list_files(&source.disk, "archive-index-partition-")[0];
+    crate::archive::remove_partition_entries(share_disk(&source.disk), name);
+    source.restart().unwrap();
+    let is_hidden = |archive: &Archive| {
+        (0..COUNT).any(|it| find_number(archive, it).is_ok_and(|it| it.is_none()))
+    };
+    assert!(is_hidden(&source.archive));
+
+    let mut replica = Replica::create_partial(&source);
+    for _ in 0..MAX_ROUND_COUNT {
+        // The first segments arrive last, so the partitions are all fetched when the filters are built.
+        let missing_len = replica.archive.create_reader().find_partial_copy().unwrap().missing_len;
+        if missing_len < source.archive.len() / 2 {
+            break;
+        }
+        replica.fetch_from(&source, WITH_BACKGROUND).unwrap();
+    }
+    let filter_len = replica.archive.create_reader().get_filter_len();
+    replica.archive.review_filters([], list_peak_rates).unwrap();
+    assert!(replica.archive.create_reader().get_filter_len() > filter_len + COUNT);
+    replica.finish_copy(&source);
+    assert!(!is_hidden(&replica.archive));
+    assert!(replica.archive.create_reader().get_filter_len() > COUNT);
+}
+
 #[test]
 fn fetches_an_index_page_again_that_fails_its_checksum() {
     let source = Replica::create_full(1);
@@ -300,7 +329,7 @@ fn measure_new_requests(
     let (numbers, mut fetched_len) = (indexes.clone().map(|index| COUNT + 6 * index), 0);
     for round_count in 0..MAX_ROUND_COUNT {
         let are_unbound = prepare_numbers(&mut replica.archive, numbers.clone(), false);
-        replica.archive.review_filters([]).unwrap();
+        replica.archive.review_filters([], Vec::new).unwrap();
         if are_unbound {
             return (fetched_len, round_count);
         }
@@ -384,7 +413,8 @@ proptest! {
                     count = numbers.end;
                     sources.iter_mut().chain([&mut replica]).for_each(|it| it.append_bindings(numbers.clone()));
                 }
-                4..7 => _ = replica.fetch_from(source, WITH_BACKGROUND).unwrap(),
+                4 => replica.archive.review_filters([], list_peak_rates).unwrap(),
+                5..7 => _ = replica.fetch_from(source, WITH_BACKGROUND).unwrap(),
                 _ => replica.check_number(source, rng.u64(..count + 300)),
             }
         }

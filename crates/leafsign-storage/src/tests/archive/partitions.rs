@@ -98,6 +98,7 @@ impl File for CountingFile {
 pub(super) fn create_small_options(max_filter_len: u64) -> StorageOptions {
     let index = IndexOptions {
         max_filter_len,
+        max_filter_read_rate: u64::MAX,
         max_run_chunk_count: 4,
         max_partition_entry_count: 500,
         max_awaited_read_count: 4,
@@ -179,7 +180,7 @@ fn hot_key_reads_nothing_and_the_filters_stay_within_the_budget() {
     for (key_id, count) in [(0, 500), (1, 5000)] {
         let list_numbers = |range: std::ops::Range<u64>| range.map(move |it| 4 * it + 2 * key_id);
         prepare_numbers(&mut archive, list_numbers(10_000..10_000 + count), false);
-        archive.review_filters([]).unwrap();
+        archive.review_filters([], Vec::new).unwrap();
         let numbers = list_numbers(20_000..20_200);
         assert!(disk.count_reads(|| assert!(prepare_numbers(&mut archive, numbers, false))) < 10);
         assert!((2000..=MAX_LEN).contains(&archive.create_reader().get_filter_len()));
@@ -194,12 +195,72 @@ fn two_keys_share_the_memory_of_one_filter_and_read_few_pages() {
     let (len, disk) = (find_full_runs_end(&disk, len), CountingDisk::new(&disk));
     let mut archive = disk.open_archive(&create_small_options(MAX_LEN), len);
     prepare_numbers(&mut archive, 10_000..12_000, false);
-    archive.review_filters([]).unwrap();
+    archive.review_filters([], Vec::new).unwrap();
     let read_count =
         disk.count_reads(|| assert!(prepare_numbers(&mut archive, 20_000..20_400, false)));
     assert!(read_count < 80, "{read_count} reads for 400 requests");
     assert!(archive.create_reader().get_filter_len() <= MAX_LEN);
     check_old_bindings(&archive, COUNT - 100);
+}
+
+pub(super) fn list_peak_rates() -> Vec<(u64, u64)> {
+    vec![(0, 0), (1, 0)]
+}
+
+#[test]
+fn idle_keys_get_their_filters_after_a_start_and_keep_them() {
+    let (disk, len) = create_partitioned_disk(0..COUNT);
+    let disk = CountingDisk::new(&disk);
+    let options = StorageOptions { thread_count: 2, ..create_small_options(1 << 20) };
+    let mut archive = disk.open_archive(&options, len);
+    assert_ne!(archive.create_reader().count_unfiltered_keys(), 0);
+    // With a review every 5 s, these take over an hour.
+    for _ in 0..1000 {
+        archive.review_filters([], list_peak_rates).unwrap();
+        archive.wait_for_indexes().unwrap();
+    }
+    assert_eq!(archive.create_reader().count_unfiltered_keys(), 0);
+    let read_count = count_new_reads(&disk, &mut archive, 100_000);
+    assert!(read_count < 5, "{read_count} reads for 100 requests");
+    check_old_bindings(&archive, COUNT);
+}
+
+#[test]
+fn reports_the_keys_whose_filters_wait_for_the_read_rate_and_stops_at_once() {
+    let (disk, len) = create_partitioned_disk(0..COUNT);
+    let mut options = StorageOptions { thread_count: 2, ..create_small_options(1 << 20) };
+    options.index.max_filter_read_rate = 1;
+    let mut archive = Archive::open(share_disk(&disk), &options, len).unwrap();
+    archive.review_filters([], list_peak_rates).unwrap();
+    while archive.create_reader().count_unfiltered_keys() == 1 {
+        std::thread::yield_now();
+    }
+    check_old_bindings(&archive, COUNT);
+    assert_eq!(archive.create_reader().count_unfiltered_keys(), 2);
+}
+
+/// A failed read ends a build between two shards, so the filter then has shards of different ages and grades.
+#[test]
+fn partly_rebuilt_filter_hides_no_binding_and_spares_the_reads() {
+    let (original, len) = create_partitioned_disk(0..COUNT);
+    for damaged_index in 0..8 {
+        let (disk, mut options) = (original.deep_copy(), create_small_options(1 << 16));
+        options.index.max_partition_entry_count = 1000;
+        let counting_disk = CountingDisk::new(&disk);
+        let mut archive = counting_disk.open_archive(&options, len);
+        archive.enable_partitions();
+        archive.review_filters([], list_peak_rates).unwrap();
+        fill_archive(&mut archive, COUNT..COUNT + 500);
+        fill_archive(&mut archive, 0..0);
+        let name = &list_files(&disk, PARTITION_PREFIX)[damaged_index];
+        assert!(disk.flip_bit(name, 8 * (4096 + 100)));
+        archive.review_filters([], list_peak_rates).unwrap();
+        check_old_bindings(&archive, COUNT + 500);
+        let read_count = count_new_reads(&counting_disk, &mut archive, 100_000);
+        assert!(read_count < 10, "{read_count} reads for 100 requests");
+        archive.review_filters([], list_peak_rates).unwrap();
+        check_old_bindings(&archive, COUNT + 500);
+    }
 }
 
 fn check_old_bindings(archive: &Archive, count: u64) {
@@ -214,12 +275,12 @@ fn partitions_split_as_the_archive_grows_and_free_the_filters_of_their_runs() {
     let mut archive = open_partitioned(&disk, &create_small_options(u64::MAX), 0).unwrap();
     for count in (100..=COUNT).step_by(100) {
         fill_archive(&mut archive, count - 100..count);
-        archive.review_filters([]).unwrap();
+        archive.review_filters([], Vec::new).unwrap();
         check_bindings(&archive, count, 7);
     }
     let expected = Vec::from_iter((0..8).map(|number| format!("{PARTITION_PREFIX}03-{number:05}")));
     assert_eq!(list_files(&disk, PARTITION_PREFIX), expected);
-    archive.review_filters([]).unwrap();
+    archive.review_filters([], Vec::new).unwrap();
     // The filters of so short runs would take over 6 bytes per binding.
     assert!(archive.create_reader().get_filter_len() < 2 * COUNT);
 }
@@ -234,7 +295,7 @@ fn converts_an_index_on_threads_while_bindings_are_appended() {
         prepare_numbers(&mut archive, (0..count + 100).rev().step_by(11), count % 200 == 0);
         check_bindings(&archive, count, 11);
         fill_archive(&mut archive, count..count + 100);
-        archive.review_filters([]).unwrap();
+        archive.review_filters([], Vec::new).unwrap();
     }
     archive.wait_for_indexes().unwrap();
     assert_eq!(list_files(&disk, PARTITION_PREFIX).len(), 16);
@@ -321,7 +382,7 @@ fn partitions_of_another_history_hide_no_binding() {
             assert!(find_number(&archive, number).unwrap().is_some());
             assert_eq!(find_number(&archive, 4501).unwrap(), None);
             archive.enable_partitions();
-            archive.review_filters([]).unwrap();
+            archive.review_filters([], Vec::new).unwrap();
         }
     }
 }

@@ -180,6 +180,23 @@ fn catches_a_missing_page_that_counts_as_unbound() {
     );
 }
 
+/// Each replica builds its filters at its start, and no request has read the partitions since.
+fn retry_after_restarts(world: &mut World) -> Outcome {
+    let requests = sign_old_requests(world)?;
+    for slot in world.list_slots() {
+        kill(world, vec![NodeId::Replica(slot)], 100);
+        world.run_for(1000)?;
+        assert!(world.run_until(TIMEOUT_MS, World::are_all_replicas_ready)?);
+    }
+    assert_signed(world, &Vec::from_iter(requests.into_iter().step_by(5)))
+}
+
+#[test]
+fn catches_a_key_filter_that_lacks_requests() {
+    let (mutant, settings) = (Mutant::OmitsPartitionFromKeyFilter, create_partial_settings());
+    assert_caught(mutant, Property::Idempotence, settings, retry_after_restarts);
+}
+
 #[test]
 fn resumes_after_a_power_loss_at_any_step() {
     assert_passes(&create_partial_settings(), |world| {

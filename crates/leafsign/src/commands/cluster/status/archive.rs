@@ -1,4 +1,4 @@
-//! What the operator should know about partial archives, and the verification of an unanchored prefix.
+//! What the operator should know about partial archives, missing filters, and the verification of an unanchored prefix.
 
 use leafsign_protocol::Slot;
 use leafsign_protocol::operator::{ArchiveVerification, ReplicaStatus, Role, StalledStage};
@@ -50,6 +50,16 @@ pub fn describe_missing_source(statuses: &[&ReplicaStatus]) -> Option<String> {
          them fail. Start or reconnect any missing replica on its own disk. If every full copy is lost, keep the \
          partial copies' disks, and put the latest backup on another replica with `leafsign cluster restore`; see \
          \"If no full copy is left\" in docs/operating/partial-copies.md."
+    ))
+}
+
+/// Returns a warning while a replica builds its request filters after a start.
+pub fn describe_missing_filters(statuses: &[&ReplicaStatus]) -> Option<String> {
+    let names = format_names(statuses.iter().filter(|status| status.unfiltered_key_count.0 > 0))?;
+    let key_count = statuses.iter().map(|status| status.unfiltered_key_count.0).max()?;
+    Some(format!(
+        "request filters are being built on {names} (keys left: {key_count}). Until then each new request \
+         can need a read of the disk, so a high load may fail."
     ))
 }
 

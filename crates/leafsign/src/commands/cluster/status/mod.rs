@@ -35,7 +35,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Wait until every replica is ready and votes, every store is current, and a signer has a session
+    /// Wait until every replica is ready, votes and has built its request filters, every store is current, and a signer has a session
     #[arg(long)]
     wait: bool,
     #[command(flatten)]
@@ -97,7 +97,12 @@ pub struct ReplicaRow {
 
 pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
     let operator = args.operator.connect().await?;
-    let is_expected = |status: &ClusterStatus| !args.wait || status.state == State::Ready;
+    let is_expected = |status: &ClusterStatus| {
+        let statuses = Vec::from_iter(status.replicas.iter().filter_map(|row| row.status.as_ref()));
+        !args.wait
+            || status.state == State::Ready
+                && archive::describe_missing_filters(&statuses).is_none()
+    };
     let mut status = ClusterStatus::wait_until(&operator, operator.timeout, is_expected).await;
     let slots = status.replicas.iter().filter_map(|row| Some(row.status.as_ref()?.id.slot));
     status.warnings.extend(super::links::list_link_warnings(&operator, slots).await);
@@ -310,6 +315,7 @@ pub(super) mod tests {
             key_encryption: Default::default(),
             pending_move: Default::default(),
             expired_signers: Default::default(),
+            unfiltered_key_count: Default::default(),
             regions: Default::default(),
             store_min_latencies_us: Default::default(),
         };

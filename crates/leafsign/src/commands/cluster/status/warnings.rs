@@ -35,6 +35,7 @@ pub fn list_warnings(
         ));
     }
     warnings.extend(super::archive::describe_unanchored_archive(statuses));
+    warnings.extend(super::archive::describe_missing_filters(statuses));
     warnings.extend(super::sectors::list_warnings(statuses));
     warnings.extend(crate::commands::cluster::lost_records::describe_placeholders(statuses));
     warnings.extend(crate::commands::cluster::key_rotation::list_warnings(statuses));
