@@ -55,7 +55,7 @@ Not measured: the time until a replica is a full copy. The ageing of ten years t
 
 ## A partial copy falls behind under load
 
-The first row above times the first vote, and the two full copies sustain its rate. It does not show that the partial copy keeps up. On separate machines it did not, and the bug is [open](../docs/reference/known-issues.md#a-partial-copy-falls-behind-under-load).
+The first row above times the first vote, and the two full copies sustain its rate. It does not show that the partial copy keeps up. On separate machines it did not, until [the fix](bug-partial-copy-falls-behind.md).
 
 The ledger had three replicas, a synthetic history of ten years with 2 x 10^8 indexed requests, 8 hot keys, and 12,000 requests/s. One replica, 80 ms from its source, restarted with an empty disk. One run each:
 
@@ -85,7 +85,7 @@ Six replicas do not avoid the outage. The loss of another region leaves four, wh
 
 ### Remedies to try
 
-None is implemented or measured. The first three change no message or file format.
+None was implemented or measured at the time. The first three change no message or file format.
 
 1. Serve the demands in the order of the log, or demand for only one window of entries ahead. Resume only the oldest blocked task, and keep the decoded batches. This should remove the bursts and the repeated work, but not the 4 KiB per request.
 2. Keep the leader from sending its window again to a backlogged follower, for example by restarting a stream at the window's minimum.
