@@ -13,13 +13,13 @@ use parking_lot::Mutex;
 
 use super::Completion;
 use super::decoded_entries::DecodedEntries;
+use super::entry_demands::EntryDemands;
 use super::jobs::{
     Caller, CheckpointFile, Job, JobContext, JobOutput, JobQueueKind, StatusRecipient,
 };
 use super::key_rates::KeySampler;
 use super::leaf_hashes::LeafTask;
 use super::leaf_output::LeafOutput;
-use super::lookahead::EntryDemands;
 use super::snapshot::{AppliedSummary, Snapshot};
 use crate::consensus::Entry;
 use crate::disk::{CopyProgress, read_checkpoint, return_copied_segments};

@@ -1,38 +1,11 @@
 //! What the applier does for a task before its turn: it keeps a decoded entry, and starts the disk reads
 //! and the fetches for the requests of an entry or of a lookup. None of it changes a result.
 
-use std::collections::BTreeSet;
-
 use super::applier::{Applier, ApplyTask};
 use super::decoded_entries::DecodedEntry;
 use crate::ReplicaError;
 use crate::state::{Batch, Decision, SignItem, Verdict};
 use crate::storage::TermHasher;
-
-/// Of the entries that wait for a fetch, the first ones with this many requests demand theirs. Over a round
-/// trip of 140 ms, that allows 100,000 requests a second.
-const MAX_DEMANDING_COUNT: usize = 16 << 10;
-
-/// The demands of the entries that wait for a fetch.
-#[derive(Default)]
-pub(super) struct EntryDemands {
-    /// Of the waiting entries that were visited since the first one was tried.
-    request_count: usize,
-    /// The entries whose lookups need no further fetch.
-    finished_indexes: BTreeSet<u64>,
-}
-
-impl EntryDemands {
-    /// Call it when the entry at `index`, or a task before it, has to wait.
-    pub fn restart_at(&mut self, index: u64) {
-        self.request_count = 0;
-        self.finished_indexes = match self.finished_indexes.contains(&index) {
-            // What it had fetched is gone, as after the adoption of another index.
-            true => BTreeSet::new(),
-            false => self.finished_indexes.split_off(&index),
-        };
-    }
-}
 
 /// An outdated value costs only time.
 #[derive(Clone, Copy)]
@@ -83,7 +56,7 @@ impl Applier {
         let ApplyTask::Apply(entries) = task else { return Ok(()) };
         let (hasher, demands) = (self.archive.get_term_hasher(), &mut self.entry_demands);
         for entry in entries {
-            if demands.request_count >= MAX_DEMANDING_COUNT {
+            if !demands.has_room() {
                 break;
             }
             let batch = self.decoded_entries.load_batch(entry, self.max_version, &hasher);

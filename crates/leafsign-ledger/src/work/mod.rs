@@ -18,6 +18,7 @@ mod copies;
 mod decoded_entries;
 mod describe;
 mod describe_approvals;
+mod entry_demands;
 mod history;
 mod jobs;
 mod key_rates;
