@@ -7,6 +7,7 @@ use clap::{Parser, Subcommand, ValueEnum};
 use leafsign_bench::check::Fault;
 use leafsign_bench::report::{Report, Second};
 use leafsign_testkit::cluster::kill_children_on_panic;
+use leafsign_testkit::faults::failovers::{Failovers, run_failovers};
 use leafsign_testkit::faults::overload::{SlowLinks, run_slow_links};
 use leafsign_testkit::faults::schedule::{
     FaultKind, Step, create_standard_schedule, draw_schedule, list_liveness_violations,
@@ -57,6 +58,8 @@ enum Scenario {
         #[arg(long, default_value_t = 20)]
         interval: u64,
     },
+    /// One fault, repeated once central leads again; prints the slowest requests' attempts
+    Failovers(Failovers),
     /// A signer freezes while it holds at least 50,000 leaves
     FrozenSigner {
         #[arg(long, default_value_t = 30)]
@@ -104,6 +107,7 @@ fn main() -> ExitCode {
             let steps = draw_schedule(kinds, interval, &mut StdRng::seed_from_u64(config.seed));
             run_schedule(config, &steps, interval / 2)
         }
+        Scenario::Failovers(failovers) => run_failovers(config, failovers),
         Scenario::FrozenSigner { seconds } => {
             scenarios::run_frozen_signer(config, Duration::from_secs(seconds))
         }

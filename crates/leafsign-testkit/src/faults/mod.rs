@@ -6,6 +6,7 @@
 //! Every call blocks, and panics on failure.
 
 mod config;
+pub mod failovers;
 mod link_faults;
 mod memory_copy;
 pub mod network;

@@ -125,7 +125,7 @@ impl FaultRun {
         sleep(recovery_time);
     }
 
-    fn inject_fault(&self, kind: FaultKind, duration: Duration) {
+    pub(super) fn inject_fault(&self, kind: FaultKind, duration: Duration) {
         let status = self.get_leader_status();
         let (cluster, rng) = (&self.cluster, &mut *self.rng.borrow_mut());
         let leader = cluster.get_ledger(status.id.slot.0.into());
