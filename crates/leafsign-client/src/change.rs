@@ -30,6 +30,7 @@ impl Client {
         let credentials = &self.authorization.as_bytes()["Bearer".len()..];
         let value = HeaderValue::try_from([OPERATION_SCHEME.as_bytes(), credentials].concat());
         request.headers.insert(header::AUTHORIZATION, value.expect("the token is visible ASCII"));
+        request.has_short_reply = true;
         let start = Instant::now();
         let mut exchange = self.send_with_retries(request, extra_time, decode_reply).await;
         // A token that has ended can get 401 even for a change that it has made.

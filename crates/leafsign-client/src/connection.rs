@@ -50,6 +50,8 @@ pub(crate) struct Request {
     pub body: Message,
     /// See [`CallOptions`](crate::policy::CallOptions).
     pub max_processing_time: Duration,
+    /// Whether the reply is one object, not a page or a batch.
+    pub has_short_reply: bool,
 }
 
 type Handshake = Shared<BoxFuture<'static, Result<Transport, TransportError>>>;
@@ -93,7 +95,14 @@ impl Request {
     pub fn new(method: Method, path: String) -> Self {
         let path = path.try_into().expect("path segments are checked and queries are escaped");
         let (headers, body) = (HeaderMap::new(), Bytes::new().into());
-        Self { method, path, headers, body, max_processing_time: Duration::ZERO }
+        Self {
+            method,
+            path,
+            headers,
+            body,
+            max_processing_time: Duration::ZERO,
+            has_short_reply: false,
+        }
     }
 
     /// An upload stops once `attempt` is dropped.

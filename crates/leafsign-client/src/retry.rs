@@ -14,6 +14,7 @@ use leafsign_protocol::http::Problem;
 use crate::connection::Request;
 use crate::endpoints::EndpointPool;
 use crate::error::TransportError;
+use crate::message::FRAME_LEN;
 use crate::policy::{Call, CallOptions, Reply, Step};
 use crate::progress::Progress;
 use crate::reply_kind::ReplyDecoder;
@@ -96,6 +97,8 @@ impl Client {
         let options = CallOptions {
             timeout: self.timeout,
             extra_time,
+            is_transfer_short: request.has_short_reply
+                && request.body.get_len() <= FRAME_LEN as u64,
             max_processing_time: request.max_processing_time,
             avoided_endpoint: self.avoided_endpoint,
             first_endpoint: self.first_endpoint,

@@ -32,6 +32,8 @@ pub struct CallOptions {
     pub timeout: Duration,
     /// What one attempt may need beyond a small request, after its last progress.
     pub extra_time: Duration,
+    /// Whether the request and its reply are short, so that `extra_time` is only for the signer's work.
+    pub is_transfer_short: bool,
     /// For this long, `timeout` restarts whenever an endpoint replies to a probe while it holds an
     /// attempt. The request must be one whose attempts share their work.
     pub max_processing_time: Duration,
@@ -144,7 +146,7 @@ impl RetryPolicy {
                 let in_flight_count = self.healths[endpoint_index].in_flight_count;
                 self.selector.record_small_attempt(now, endpoint_index, in_flight_count);
             }
-            self.record_attempt(now, endpoint_index, call.is_bulk());
+            self.record_attempt(now, endpoint_index, call.can_delay_probe());
             let silence_count = self.healths[endpoint_index].silence_count;
             let factor = call.get_timeout_factor();
             let extra_time = match call.is_bulk() {
@@ -181,7 +183,7 @@ impl RetryPolicy {
         self.restart_timeout_if_processing(call);
         let Attempt { endpoint_index, start, .. } = call.attempts[attempt_index];
         let health = &mut self.healths[endpoint_index];
-        health.end_attempt(call.is_bulk());
+        health.end_attempt(call.can_delay_probe());
         if !matches!(reply, Reply::TransportError { .. }) {
             health.record_attempt_reply(now, start, matches!(reply, Reply::ServerError { .. }));
         }
@@ -214,7 +216,7 @@ impl RetryPolicy {
     /// Ends the attempts of `call` that still run.
     pub fn end_call(&mut self, call: &Call) {
         for attempt in call.attempts.iter().filter(|attempt| attempt.is_running) {
-            self.healths[attempt.endpoint_index].end_attempt(call.is_bulk());
+            self.healths[attempt.endpoint_index].end_attempt(call.can_delay_probe());
         }
     }
 
@@ -236,7 +238,7 @@ impl RetryPolicy {
     fn check_awaited_attempt(&mut self, now: Duration, call: &mut Call) {
         let Some(attempt) = call.get_awaited_attempt() else { return };
         let is_silent = self.healths[attempt.endpoint_index].silence_count > attempt.silence_count;
-        if is_silent && !call.is_bulk() {
+        if is_silent && !call.can_delay_probe() {
             call.next_attempt_at = now;
         } else {
             let Some(lateness) = now.checked_sub(call.next_attempt_at) else { return };
@@ -322,6 +324,11 @@ impl Call {
 
     fn is_bulk(&self) -> bool {
         self.options.extra_time > MIN_BULK_TIME && self.options.max_processing_time.is_zero()
+    }
+
+    /// While such an attempt runs, a late probe does not show that its endpoint is silent.
+    fn can_delay_probe(&self) -> bool {
+        self.is_bulk() && !self.options.is_transfer_short
     }
 
     fn has_running_attempt(&self) -> bool {

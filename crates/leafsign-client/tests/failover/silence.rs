@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use http::Method;
@@ -95,5 +95,38 @@ async fn stays_in_region_during_election() {
         }
         let counts = count_first_attempts::<12>(&client, 40, message_len).await;
         assert_balanced(&counts[..8], 5, message_len);
+    }
+}
+
+/// A login may take seconds, like a transfer, but it delays no probe on its connection.
+#[tokio::test]
+async fn leaves_silent_region_before_attempt_timeout_beside_logins() {
+    let is_silent = Arc::new(AtomicBool::new(false));
+    let (flag, login_count) = (is_silent.clone(), 16);
+    let mut mocks = MockSigners::start(4, move |request| match request.path.as_str() {
+        "/v1/time" => Action::Reply(br#"{"time_ms":1}"#.into()),
+        "/v1/login" => Action::Hang,
+        _ if request.signer_index < 2 && flag.load(Ordering::SeqCst) => Action::Hang,
+        _ => Action::Reply(b"signature".into()),
+    })
+    .await;
+    mocks.add_region("near", 0..2);
+    mocks.add_region("far", 2..4);
+    let client = create_client(&mocks);
+    for _ in 0..20 {
+        while client.probe_endpoints().await < 4 {}
+    }
+    for _ in 0..login_count {
+        let client = client.clone();
+        tokio::spawn(async move { client.log_in(None).await });
+    }
+    while mocks.get_posts().len() < login_count {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    is_silent.store(true, Ordering::SeqCst);
+    for reply in send_burst(&client, 40, MESSAGE_LENS[0]).await {
+        reply.result.unwrap();
+        let indexes: Vec<_> = reply.attempts.iter().map(|attempt| attempt.endpoint_index).collect();
+        assert!(indexes.iter().filter(|index| **index < 2).count() <= 1, "{indexes:?}");
     }
 }
