@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use leafsign_protocol::operator::Role;
 use leafsign_protocol::signer::CONGESTION_DELAY;
-use leafsign_protocol::{Appended, Epoch, LogPosition, Mark, ReplicaId, Slot};
+use leafsign_protocol::{Appended, Ballot, Epoch, LogPosition, Mark, ReplicaId, Slot};
 
 use super::io::Now;
 use super::jitter::JitterMeter;
@@ -210,11 +210,15 @@ impl Peers {
         now.saturating_sub(self.peers.get(&slot).map_or(self.started_at, |peer| peer.heard_at))
     }
 
-    /// Returns whether this replica, which has applied `applied` and follows `leader`, lags its peers.
-    pub fn is_lagging(&self, now: Duration, applied: Option<Mark>, leader: Slot) -> bool {
+    /// Returns whether this replica, which has applied `applied` and voted for `vote`, lags its peers.
+    ///
+    /// A failed leader's last entries reach only some replicas, and the others apply them with the next
+    /// leader's first. No peer can answer a request before that either, so they show no lag.
+    pub fn is_lagging(&self, now: Duration, applied: Option<Mark>, vote: Ballot) -> bool {
         let is_overdue = |(heard_at, position): &(Duration, LogPosition)| {
             let age = now.saturating_sub(*heard_at);
             (MAX_LAG..NODE_TIMEOUT).contains(&age)
+                && position.ballot() >= vote
                 && Some(*position) > applied.map(|mark| mark.position)
         };
         // The reports that would show a lag are late too if every link to this replica is.
@@ -224,7 +228,8 @@ impl Peers {
                 .front()
                 .zip(peer.round_trip_us)
                 .map_or(0, |(latest_us, min_us)| latest_us - min_us);
-            peer.get_slot() == leader && Duration::from_micros(added_us) > CONGESTION_DELAY
+            peer.get_slot() == vote.leader.slot
+                && Duration::from_micros(added_us) > CONGESTION_DELAY
         };
         self.progress.iter().any(is_overdue) || self.list_answering(now).any(is_behind_queue)
     }

@@ -22,11 +22,7 @@ impl Replica {
     }
 
     pub(super) fn is_lagging(&self) -> bool {
-        self.peers.is_lagging(
-            self.now.monotonic,
-            self.summary.mark,
-            self.raft.get_vote().leader.slot,
-        )
+        self.peers.is_lagging(self.now.monotonic, self.summary.mark, self.raft.get_vote())
     }
 
     pub(super) fn is_voter(&self) -> bool {

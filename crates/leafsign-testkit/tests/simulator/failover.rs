@@ -39,15 +39,7 @@ pub fn assert_latency_with(
     let mut failures = Vec::new();
     for (replica_count, limit_ms) in limits_ms {
         for seed in 0..SEED_COUNT {
-            let mut latencies_ms = Vec::new();
-            let report = run_scenario(seed, create_settings(replica_count), |world| {
-                assert!(world.run_until(10_000, is_leader_central)?, "the leader is not central");
-                world.measure_max_latencies(ALL_SIGNERS, 1000 + 23 * seed)?;
-                latencies_ms = scenario(world, NodeId::Replica(rank_slots(world)[0]))?;
-                Ok(())
-            });
-            assert_eq!(report.violation, None, "{replica_count} replicas, seed {seed}");
-            println!("{replica_count} replicas, seed {seed}: {latencies_ms:?} ms");
+            let latencies_ms = measure_latencies(create_settings(replica_count), seed, scenario);
             failures.extend(
                 latencies_ms
                     .iter()
@@ -60,6 +52,20 @@ pub fn assert_latency_with(
         failures.is_empty(),
         "these replica counts and seeds exceed {limits_ms:?} ms: {failures:?}"
     );
+}
+
+/// Runs `scenario` once central leads. `seed` also shifts its phase against the heartbeats.
+pub fn measure_latencies(settings: Settings, seed: u64, scenario: LatencyScenario) -> Vec<u64> {
+    let (replica_count, mut latencies_ms) = (settings.replica_count, Vec::new());
+    let report = run_scenario(seed, settings, |world| {
+        assert!(world.run_until(10_000, is_leader_central)?, "the leader is not central");
+        world.measure_max_latencies(ALL_SIGNERS, 1000 + 23 * seed)?;
+        latencies_ms = scenario(world, NodeId::Replica(rank_slots(world)[0]))?;
+        Ok(())
+    });
+    assert_eq!(report.violation, None, "{replica_count} replicas, seed {seed}");
+    println!("{replica_count} replicas, seed {seed}: {latencies_ms:?} ms");
+    latencies_ms
 }
 
 pub fn is_leader_central(world: &World) -> bool {

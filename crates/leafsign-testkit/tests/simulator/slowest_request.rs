@@ -2,11 +2,12 @@
 //! per region. No request is retried. `--nocapture` prints central's, west's and europe's.
 
 use leafsign_protocol::Slot;
-use leafsign_testkit::simulator::{Fault, NodeId, Settings, Stop, StoreDegradation, World};
+use leafsign_testkit::simulator::{Cut, Fault, NodeId, Settings, Stop, StoreDegradation, World};
+use rayon::prelude::*;
 
 use crate::failover::{
     ALL_SIGNERS, assert_latency_with, create_regional_settings, is_leader_central,
-    list_central_replicas,
+    list_central_replicas, measure_latencies,
 };
 use crate::script::*;
 
@@ -25,6 +26,10 @@ fn create_signing_settings(replica_count: u8) -> Settings {
 fn warm_up(world: &mut World) -> Outcome<Vec<u64>> {
     world.measure_max_sign_latencies(ALL_SIGNERS, 2000)?;
     world.measure_max_sign_latencies(ALL_SIGNERS, 300)
+}
+
+fn list_west_replicas(world: &World) -> Vec<NodeId> {
+    world.list_slots().into_iter().filter(|slot| slot.0 % 3 == 1).map(NodeId::Replica).collect()
 }
 
 fn create_power_loss(nodes: Vec<NodeId>, downtime_ms: u64) -> Fault {
@@ -60,16 +65,53 @@ fn stays_below_the_limit_when_the_leader_loses_power() {
     });
 }
 
-/// A request waits for three writes in turn. The successor's own vote
-/// and the mark of its empty first entry would each add one.
+/// Europe applies the last entries, which west lacks until it leads. If west reported that as a lag, its
+/// signer would submit every waiting request again, and fetch its leaf hashes across 140 ms.
+#[test]
+fn signer_stays_with_a_successor_that_lacks_the_last_entries() {
+    assert_latency_with(create_signing_settings, LIMITS_MS, |world, leader| {
+        warm_up(world)?;
+        let (senders, receivers) = (vec![leader], list_west_replicas(world));
+        let cut = Fault::CutLinks { senders, receivers, cut: Cut::Drop, duration_ms: 3000 };
+        world.inject_fault_after(185, cut);
+        world.inject_fault_after(200, create_power_loss(vec![leader], 3000));
+        let count_resends =
+            |world: &World| world.get_signer_metrics(1).unwrap().resent_submission_count;
+        let earlier_count = count_resends(world);
+        let latencies_ms = world.measure_max_sign_latencies(ALL_SIGNERS, 1000)?;
+        assert_eq!(count_resends(world), earlier_count, "west's signer has left its replica");
+        Ok(latencies_ms)
+    });
+}
+
+/// A request waits for three writes in turn. The successor's own vote and the mark of its empty first
+/// entry would each add one, which raises the mean by about 20 ms. One seed's result varies by as much,
+/// with the phase of the fault against the heartbeats and the running write.
 #[test]
 fn failover_waits_for_no_avoidable_write_of_a_slow_store() {
-    assert_latency_with(create_signing_settings, [(3, 455), (5, 455)], |world, leader| {
+    fn measure_failover(world: &mut World, leader: NodeId) -> Outcome<Vec<u64>> {
         let until_ms = world.now_ms + FAULT_DURATION_MS;
         let degradation = StoreDegradation { delay_ms: 20, until_ms, ..Default::default() };
         world.inject_fault(Fault::DegradeStores { store_indexes: vec![0, 1, 2], degradation });
         measure_fault(world, &[1, 2], create_power_loss(vec![leader], 3000))
-    });
+    }
+    for (replica_count, seed_count, mean_limit_ms, limit_ms) in
+        [(3, 40, 452, 465), (5, 4, 390, 390)]
+    {
+        let measure_seed = |seed| {
+            let settings = create_signing_settings(replica_count);
+            measure_latencies(settings, seed, measure_failover).into_iter().max().unwrap()
+        };
+        let latencies_ms: Vec<_> = (0..seed_count).into_par_iter().map(measure_seed).collect();
+        let mean_ms = latencies_ms.iter().sum::<u64>().div_ceil(seed_count);
+        let max_ms = *latencies_ms.iter().max().unwrap();
+        println!("{replica_count} replicas: mean {mean_ms} ms, maximum {max_ms} ms");
+        assert!(
+            mean_ms <= mean_limit_ms && max_ms <= limit_ms,
+            "{replica_count} replicas have a mean of {mean_ms} ms and a maximum of {max_ms} ms, \
+             expected at most {mean_limit_ms} and {limit_ms}: {latencies_ms:?}"
+        );
+    }
 }
 
 /// With the timeout that follows repeated false suspicions, it would take over 600 ms.
@@ -100,15 +142,7 @@ fn stays_below_the_limit_when_the_leader_s_region_goes_silent() {
     assert_latency_with(create_signing_settings, LIMITS_MS, |world, _| {
         let nodes =
             [list_central_replicas(world), vec![NodeId::Signer(0), NodeId::Store(0)]].concat();
-        measure_fault(
-            world,
-            &[1, 2],
-            Fault::Isolate {
-                nodes,
-                cut: leafsign_testkit::simulator::Cut::Drop,
-                duration_ms: 3000,
-            },
-        )
+        measure_fault(world, &[1, 2], Fault::Isolate { nodes, cut: Cut::Drop, duration_ms: 3000 })
     });
 }
 
