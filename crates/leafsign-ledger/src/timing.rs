@@ -18,10 +18,11 @@ pub const IDLE_ENTRY_INTERVAL: Duration = Duration::from_secs(4);
 pub const HEAD_IDLE_TIMEOUT: Duration = IDLE_ENTRY_INTERVAL.saturating_add(NODE_TIMEOUT);
 /// A replica reads a head that it has not written for this long, to notice its loss.
 pub const HEAD_READ_INTERVAL: Duration = Duration::from_secs(1);
-/// The range of the timeout of an operation on a store, which follows the store's latency.
+/// The range of the timeout of an operation on a store, which follows the store's latency. A transfer of
+/// the record goes on for as long as it advances.
 pub const MIN_STORE_TIMEOUT: Duration = Duration::from_secs(1);
 pub const STORE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Bounds each step of a cold start, and the silence of a catch-up's source.
+/// Bounds each step of a cold start after its last transfer of a record, and the silence of a catch-up's source.
 pub const STEP_TIMEOUT: Duration = Duration::from_secs(6);
 /// Bounds the wait for an operator, for the commit of an operator's request, and for the next read
 /// of an exported checkpoint.

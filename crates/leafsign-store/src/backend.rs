@@ -8,6 +8,7 @@ use crate::directory::{LogFile, SwapFile};
 use crate::identity::IdentityCheck;
 use crate::object::{BackendResult, Object, ObjectName, PROBE_NAME, Route, Versioned};
 use crate::postgres::DatabaseClient;
+use crate::progress::TransferProgress;
 use crate::store_url::Location;
 
 pub(crate) enum Backend {
@@ -17,10 +18,18 @@ pub(crate) enum Backend {
 }
 
 impl Backend {
-    pub fn new(location: &Location, identity: &Arc<IdentityCheck>) -> Result<Self, String> {
+    pub fn new(
+        location: &Location,
+        identity: &Arc<IdentityCheck>,
+        progress: &Arc<TransferProgress>,
+    ) -> Result<Self, String> {
         Ok(match location {
-            Location::Bucket(bucket) => Self::Bucket(BucketClient::new(bucket, identity)?),
-            Location::Database(database) => Self::Database(DatabaseClient::new(database, identity)),
+            Location::Bucket(bucket) => {
+                Self::Bucket(BucketClient::new(bucket, identity, progress)?)
+            }
+            Location::Database(database) => {
+                Self::Database(DatabaseClient::new(database, identity, progress))
+            }
             Location::Directory(directory) => Self::Directory(directory.clone()),
         })
     }
@@ -47,6 +56,7 @@ impl Backend {
     }
 
     /// Reads `name` on `route`, without a write to the server. The bytes may not be durable yet.
+    /// A record may be cut off after [`IDENTITY_PREFIX_LEN`](crate::IDENTITY_PREFIX_LEN) bytes.
     /// `object` is the result of [`Self::create_object`] for `name`.
     pub async fn inspect_object(
         &self,

@@ -11,6 +11,9 @@ use parking_lot::Mutex;
 
 use crate::object::{BackendResult, ObjectName, Versioned};
 
+/// The record names its store within this many bytes, so no check of a server transfers the keys.
+pub const IDENTITY_PREFIX_LEN: usize = 640;
+
 const OTHER_STORE: &str = "the server holds a head or the record of another URL, so it is another \
     store. Check that the URL leads to the right server; two stores may have exchanged addresses, or \
     both URLs may name one store. Only if it is a separate copy of that store, empty it";
@@ -41,13 +44,17 @@ impl IdentityCheck {
         Self { find_owner: Box::new(find_owner), verified_objects: Mutex::default() }
     }
 
-    pub fn find_owner(&self, name: ObjectName, bytes: &Bytes) -> ObjectOwner {
-        if self.verified_objects.lock().get(&name) == Some(bytes) {
+    pub fn find_owner(&self, name: ObjectName, bytes: &[u8]) -> ObjectOwner {
+        let bytes = match name {
+            ObjectName::Record => &bytes[..bytes.len().min(IDENTITY_PREFIX_LEN)],
+            ObjectName::Head(_) => bytes,
+        };
+        if self.verified_objects.lock().get(&name).is_some_and(|verified| verified == bytes) {
             return ObjectOwner::ThisStore;
         }
         let owner = (self.find_owner)(name, bytes);
         if owner == ObjectOwner::ThisStore {
-            self.verified_objects.lock().insert(name, bytes.clone());
+            self.verified_objects.lock().insert(name, Bytes::copy_from_slice(bytes));
         }
         owner
     }

@@ -13,6 +13,7 @@ mod libpq_parameters;
 mod object;
 mod postgres;
 mod probe;
+mod progress;
 mod store;
 mod store_url;
 
@@ -21,7 +22,7 @@ pub use object_store;
 pub use self::bucket::{compute_content_etag, is_object_absent, open_bucket};
 pub use self::certificates::list_certificate_expiry_times;
 pub use self::error::{StoreError, describe_error};
-pub use self::identity::ObjectOwner;
+pub use self::identity::{IDENTITY_PREFIX_LEN, ObjectOwner};
 pub use self::object::{ObjectName, Versioned, WriteOutcome};
 pub use self::store::ReservationStore;
 pub use self::store_url::StoreUrl;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use sha2::{Digest, Sha256};
 
 pub(crate) const ID_BYTES: usize = 16;
+pub(crate) const RECORD_NAME: &str = "record";
 pub(crate) const PROBE_NAME: &str = "probe";
 
 /// An object of a store.
@@ -50,12 +51,17 @@ pub(crate) trait Object: Send + Sync {
         bytes: Bytes,
         expected_version: Option<&str>,
     ) -> BackendResult<WriteOutcome>;
+
+    /// Makes the next read compare the cached copy with the store's digest, and returns whether it can.
+    fn request_digest_check(&self) -> bool {
+        false
+    }
 }
 
 impl fmt::Display for ObjectName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Record => formatter.write_str("record"),
+            Self::Record => formatter.write_str(RECORD_NAME),
             Self::Head(slot) => write!(formatter, "head-{slot}"),
         }
     }

@@ -15,6 +15,7 @@ use crate::error::{StoreError, describe_error};
 use crate::identity::{IdentityCheck, ObjectOwner, UNAUTHENTIC_RECORD};
 use crate::object::{BackendResult, Object, ObjectName, Route, Versioned, WriteOutcome};
 use crate::probe;
+use crate::progress::TransferProgress;
 use crate::store_url::StoreUrl;
 
 /// Damage to the record keeps its version, so its cached copy expires after this time, or later if
@@ -37,6 +38,7 @@ struct Shared {
     url: StoreUrl,
     backend: Backend,
     identity: Arc<IdentityCheck>,
+    record_progress: Arc<TransferProgress>,
     recheck: Mutex<Recheck>,
     objects: Mutex<HashMap<ObjectName, Arc<dyn Object>>>,
     /// When the cached copy of the record expires.
@@ -59,17 +61,20 @@ impl ReservationStore {
 
     /// Checks `url` and prepares a client, without using the network. Every call fails while the
     /// server holds objects that `find_owner` attributes to another store, and writes nothing there.
+    /// `find_owner` gets only the first `IDENTITY_PREFIX_LEN` bytes of a record.
     pub fn open_with_identity(
         url: &str,
         find_owner: impl Fn(ObjectName, &[u8]) -> ObjectOwner + Send + Sync + 'static,
     ) -> Result<Self, StoreError> {
         let (url, identity) = (StoreUrl::parse(url)?, Arc::new(IdentityCheck::new(find_owner)));
-        let backend = Backend::new(&url.location, &identity)
+        let record_progress = Arc::default();
+        let backend = Backend::new(&url.location, &identity, &record_progress)
             .map_err(|problem| StoreError::from_configuration(&url, problem))?;
         Ok(Self(Arc::new(Shared {
             url,
             backend,
             identity,
+            record_progress,
             // The first connections are new themselves.
             recheck: Mutex::new(Recheck { confirmed_at: Some(Instant::now()), running: None }),
             objects: Mutex::default(),
@@ -81,13 +86,15 @@ impl ReservationStore {
     /// Every call asks the store; only a changed object, or an expired record, is transferred.
     pub async fn read(&self, name: ObjectName) -> Result<Option<Versioned>, StoreError> {
         let (now, is_record) = (Instant::now(), name == ObjectName::Record);
-        if is_record && self.0.record_expiry.lock().take_if(|expiry| *expiry <= now).is_some() {
+        if is_record
+            && self.0.record_expiry.lock().take_if(|expiry| *expiry <= now).is_some()
+            && !self.get_object(name).request_digest_check()
+        {
             self.0.objects.lock().remove(&name);
         }
         let object = self.convert_result(self.read_checked(name).await)?;
         if let Some(record) = object.as_ref().filter(|_| is_record) {
-            let scrub_seconds = record.bytes.len() as u64 / MAX_SCRUB_BYTES_PER_SECOND;
-            let duration = Duration::from_secs(scrub_seconds).max(MIN_CACHE_DURATION);
+            let duration = compute_cache_duration(record.bytes.len());
             self.0.record_expiry.lock().get_or_insert(now + duration);
         }
         Ok(object)
@@ -101,15 +108,37 @@ impl ReservationStore {
         bytes: Bytes,
         expected_version: Option<&str>,
     ) -> Result<WriteOutcome, StoreError> {
+        let cache_duration = compute_cache_duration(bytes.len());
         // No other store has `expected_version`, but any server accepts a creation.
         if expected_version.is_none() {
             self.convert_result(self.check_absence(name).await)?;
         }
-        self.convert_result(self.get_object(name).write(bytes, expected_version).await)
+        let outcome =
+            self.convert_result(self.get_object(name).write(bytes, expected_version).await)?;
+        // The write has replaced any damage.
+        if name == ObjectName::Record && outcome != WriteOutcome::Conflict {
+            *self.0.record_expiry.lock() = Some(Instant::now() + cache_duration);
+        }
+        Ok(outcome)
+    }
+
+    /// Runs `calls` on the object `name` for `timeout`, and then for as long as a transfer of the record
+    /// advances. The error is the timeout that has expired.
+    pub async fn limit_duration<T>(
+        &self,
+        name: ObjectName,
+        timeout: Duration,
+        calls: impl Future<Output = T>,
+    ) -> Result<T, Duration> {
+        match name {
+            ObjectName::Record => self.0.record_progress.limit_duration(timeout, calls).await,
+            ObjectName::Head(_) => tokio::time::timeout(timeout, calls).await.map_err(|_| timeout),
+        }
     }
 
     /// Returns the object if its owner is [`ObjectOwner::Unknown`]. That shows no right to write to
-    /// the server, so call this before [`Self::check_conditions`].
+    /// the server, so call this before [`Self::check_conditions`]. A record may be cut off after
+    /// `IDENTITY_PREFIX_LEN` bytes.
     pub async fn find_unauthentic_object(
         &self,
         name: ObjectName,
@@ -259,6 +288,10 @@ impl ReservationStore {
             problem: describe_error(&*error),
         })
     }
+}
+
+fn compute_cache_duration(record_len: usize) -> Duration {
+    Duration::from_secs(record_len as u64 / MAX_SCRUB_BYTES_PER_SECOND).max(MIN_CACHE_DURATION)
 }
 
 /// Prints the URL, which holds no credentials.

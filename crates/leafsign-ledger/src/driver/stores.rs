@@ -20,8 +20,8 @@ use super::inputs::InputSender;
 use super::workers::spawn_thread;
 use crate::replica::Input;
 use crate::reservations::{
-    Content, StoreOperation, StoreRequest, StoreResponse, StoreResult, are_bytes_equal,
-    compute_store_id, compute_store_ids,
+    Content, StoreOperation, StoreRecord, StoreRequest, StoreResponse, StoreResult,
+    are_bytes_equal, compute_store_id, compute_store_ids,
 };
 use crate::timing::STORE_TIMEOUT;
 use crate::{ReplicaConfig, ReplicaError};
@@ -63,12 +63,13 @@ struct StoreIdentity {
 
 impl StoreIdentity {
     fn find_owner(&self, name: ObjectName, bytes: &[u8]) -> ObjectOwner {
-        let store_id = match Content::decode(name, bytes, &self.record_key) {
-            Content::Record(record) => record.store_id,
-            Content::Head(head) => head.store_id,
-            Content::Redirect(redirect) => redirect.store_id,
-            Content::Missing | Content::Foreign(_) => return ObjectOwner::Unknown,
+        let store_id = match name {
+            ObjectName::Record => StoreRecord::find_store_id(bytes, &self.record_key),
+            ObjectName::Head(_) => {
+                Content::decode(name, bytes, &self.record_key).find_head_owner().map(|it| it.1)
+            }
         };
+        let Some(store_id) = store_id else { return ObjectOwner::Unknown };
         let is_confusable = self.confusable_ids.as_ref().is_none_or(|ids| ids.contains(&store_id));
         match store_id != self.store_id && is_confusable {
             true => ObjectOwner::OtherStore,
@@ -186,9 +187,10 @@ impl Client {
         if let Err(error) = check.await {
             return convert_error(error);
         }
-        match tokio::time::timeout(timeout, self.run_operation(address.name, operation)).await {
+        let operation = self.run_operation(address.name, operation);
+        match self.store.limit_duration(address.name, timeout, operation).await {
             Ok(result) => result.or_else(convert_error),
-            Err(_) => Err(format!("no answer within {timeout:.1?}")),
+            Err(timeout) => Err(format!("no answer within {timeout:.1?}")),
         }
     }
 
@@ -259,7 +261,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::reservations::{ObjectAddress, Objects, StoreMembership, StoreRecord};
+    use crate::reservations::{ObjectAddress, Objects, StoreMembership};
 
     /// Returns the result of the one pending request of `objects`, which get it too.
     async fn run_pending_request(client: &Client, objects: &mut Objects) -> StoreResult {

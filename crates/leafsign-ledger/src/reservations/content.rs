@@ -69,7 +69,7 @@ impl Content {
     }
 
     /// Returns the slot of a head or a redirect, and the ID of the store that it was written to.
-    pub(super) fn find_head_owner(&self) -> Option<(Slot, u64)> {
+    pub(crate) fn find_head_owner(&self) -> Option<(Slot, u64)> {
         match self {
             Self::Head(head) => Some((head.id.slot, head.store_id)),
             Self::Redirect(redirect) => Some((redirect.slot, redirect.store_id)),

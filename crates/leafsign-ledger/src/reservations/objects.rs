@@ -12,6 +12,7 @@ use aws_lc_rs::hmac;
 use bytes::Bytes;
 use leafsign_flow::{DurationHistogram, RoundTripEstimator};
 use leafsign_protocol::{Epoch, is_mutant};
+use leafsign_store::ObjectName;
 
 pub use super::content::{Content, ObjectAddress, WrittenObject, are_bytes_equal};
 use super::head::Head;
@@ -24,6 +25,8 @@ use crate::timing::{MIN_STORE_TIMEOUT, STATUS_INTERVAL, STORE_TIMEOUT};
 
 /// An operation times out after this many times the duration of the previous one of its kind.
 const TIMEOUT_FACTOR: u32 = 4;
+/// A transfer of a record of this length can take several round trips.
+const LONG_RECORD_LEN: usize = 16 << 10;
 /// Fewer reads do not show a store's distance, since the first includes the login.
 const MIN_DISTANCE_READ_COUNT: u32 = 4;
 
@@ -93,6 +96,7 @@ pub struct Object {
     written_at: Option<Duration>,
     /// Of the last read and of the last write.
     durations: [Duration; 2],
+    last_write_duration: Duration,
     write_latency: RoundTripEstimator,
     read_latency: RoundTripEstimator,
     write_durations: DurationHistogram,
@@ -155,6 +159,21 @@ impl Objects {
         self.objects.values().filter_map(|object| match object.get_content()? {
             Content::Record(record) => Some(&**record),
             _ => None,
+        })
+    }
+
+    /// Returns whether a working store is transferring a long record. The driver ends that once it stalls.
+    pub fn has_long_transfer(&self, now: Duration) -> bool {
+        self.objects.iter().any(|(address, object)| {
+            // Only a transfer that advances outlasts `STORE_TIMEOUT`.
+            let is_long =
+                object.observation.as_ref().is_some_and(|it| it.bytes.len() >= LONG_RECORD_LEN);
+            let min_duration =
+                if is_long { MIN_STORE_TIMEOUT } else { STORE_TIMEOUT + STATUS_INTERVAL };
+            address.name == ObjectName::Record
+                && object.in_flight.is_some()
+                && object.failure.is_none()
+                && now > object.started_at + min_duration
         })
     }
 
@@ -336,6 +355,7 @@ impl Objects {
             latency.record_sample(duration);
             if is_write {
                 object.write_durations.record_duration(duration);
+                object.last_write_duration = duration;
             } else {
                 let (fastest, count) = object.fastest_read.unwrap_or((duration, 0));
                 object.fastest_read = Some((fastest.min(duration), count.saturating_add(1)));
@@ -461,6 +481,11 @@ impl Object {
     /// Returns the smoothed time of a write, or of a read if there was no write.
     pub fn get_latency(&self) -> Option<Duration> {
         self.write_latency.get_smoothed().or(self.read_latency.get_smoothed())
+    }
+
+    /// Returns the time of the last successful write, or zero.
+    pub fn get_last_write_duration(&self) -> Duration {
+        self.last_write_duration
     }
 
     pub fn get_write_durations(&self) -> DurationHistogram {

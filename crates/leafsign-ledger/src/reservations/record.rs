@@ -25,6 +25,7 @@ use super::recorded_keys::{RecordedKey, RecordedKeys};
 /// record, since it would drop that field (G5).
 const ABANDONMENT_FORMAT: u8 = 4;
 const HEADER_BYTES: usize = 640;
+const _: () = assert!(HEADER_BYTES == leafsign_store::IDENTITY_PREFIX_LEN);
 
 /// Returns the slots that have a store in `head_urls`.
 pub(super) fn get_head_slots(head_urls: &[String]) -> SlotSet {
@@ -293,15 +294,24 @@ impl StoreRecord {
         bytes.into()
     }
 
+    /// Returns the store that an authentic `header` of a known format names.
+    pub(crate) fn find_store_id(header: &[u8], key: &hmac::Key) -> Option<u64> {
+        let (number, fields) = split_version(verify_tag(header, key).ok()?).ok()?;
+        let record = decode::<Self>(fields).ok()?;
+        (1..=ABANDONMENT_FORMAT).contains(&number).then_some(record.store_id)
+    }
+
     pub(super) fn decode(bytes: &[u8], key: &hmac::Key) -> Result<Self, FormatError> {
-        let (header, body) = verify_tag(bytes, key)?
-            .split_at_checked(HEADER_BYTES)
-            .ok_or(FormatError::Unauthentic)?;
+        let content = verify_tag(bytes, key)?;
+        // A header alone shows an unsupported version.
+        let (header, body) = content.split_at(HEADER_BYTES.min(content.len()));
+        let find_body =
+            || (header.len() == HEADER_BYTES).then_some(body).ok_or(FormatError::Unauthentic);
         match split_version(header)? {
-            (1, fields) => Ok(old_formats::decode_format_1(decode(fields)?, body)?),
-            (2, fields) => Ok(old_formats::decode_format_2(decode(fields)?, body)?),
+            (1, fields) => Ok(old_formats::decode_format_1(decode(fields)?, find_body()?)?),
+            (2, fields) => Ok(old_formats::decode_format_2(decode(fields)?, find_body()?)?),
             (3 | ABANDONMENT_FORMAT, fields) => {
-                let (first_fields, Appended(abandoned_generation)) = decode(body)?;
+                let (first_fields, Appended(abandoned_generation)) = decode(find_body()?)?;
                 let (keys, nonce, membership, resumed_epoch, head_urls, lost_mark, replicas_epoch) =
                     first_fields;
                 let record = Self {

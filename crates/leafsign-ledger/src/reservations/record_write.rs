@@ -49,6 +49,13 @@ impl RecordWrite {
         })
     }
 
+    /// Returns the longest of the last writes to the stores that hold the value.
+    pub fn get_write_duration(&self, objects: &Objects) -> Duration {
+        let is_holder = |store_id| self.list_holders().any(|holder| holder.0 == store_id);
+        let holders = self.set.list_objects(objects).filter(|(store_id, _)| is_holder(*store_id));
+        holders.map(|(_, object)| object.get_last_write_duration()).max().unwrap_or_default()
+    }
+
     pub fn is_complete(&self) -> bool {
         self.list_holders().count() == self.comparisons.len()
     }

@@ -21,19 +21,20 @@ use object_store::client::{
 use object_store::{ClientConfigKey, ClientOptions};
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 
-use self::upload::{STALL_TIMEOUT, Uploader};
+use self::upload::{STALL_TIMEOUT, Uploader, send_in_chunks};
 use crate::certificates::{
     claim_certificate_check, create_config_builder, load_system_certificates,
 };
 use crate::connections::{PoolSlot, REQUEST_TIMEOUT};
 use crate::error::describe_error;
 use crate::object::BackendResult;
+use crate::progress::{STEP_LEN, TransferProgress};
 
 const HTTPS_PORT: u16 = 443;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(super) enum Timeout {
-    /// `REQUEST_TIMEOUT` for the whole request.
+    /// `REQUEST_TIMEOUT` for the whole request. The extension `Arc<TransferProgress>` extends it.
     Request,
     /// `STALL_TIMEOUT` for each step.
     Stall,
@@ -149,7 +150,7 @@ impl HttpService for Service {
         let port = request.uri().port_u16().unwrap_or(HTTPS_PORT);
         let create_client = || self.create_client(port).map_err(|error| describe_error(&*error));
         if request.extensions().get::<NewConnection>().is_some() {
-            return self.send_request(&create_client(), request).await;
+            return self.send_request(&create_client(), request, &Arc::default()).await;
         }
         let host = request.uri().host().unwrap_or_default().trim_matches(['[', ']']);
         // A copy makes the handshake, so that its delay or failure does not affect `request`.
@@ -168,8 +169,10 @@ impl HttpService for Service {
             connections.address_rotation.start_pool();
             create_client()
         });
-        let guard = connections.pool.guard_pool(pool.clone());
-        let response = self.send_request(&pool, request).await?;
+        let progress =
+            request.extensions().get::<Arc<TransferProgress>>().cloned().unwrap_or_default();
+        let guard = connections.pool.guard_pool(pool.clone(), progress.start_transfer());
+        let response = self.send_request(&pool, request, &progress).await?;
         connections.record_response(response.headers());
         guard.keep_pool();
         Ok(response)
@@ -181,19 +184,30 @@ impl Service {
         &self,
         client: &Result<reqwest::Client, String>,
         request: HttpRequest,
+        progress: &Arc<TransferProgress>,
     ) -> Result<HttpResponse, HttpError> {
         let client = client.as_ref().map_err(|problem| {
             HttpError::new_boxed(HttpErrorKind::Unknown, problem.as_str().into())
         })?;
         if self.timeout == Timeout::Stall && request.method() == http::Method::PUT {
-            return read_body(self.uploader.send_request(client, request).await?).await;
+            return read_body(self.uploader.send_request(client, request).await?, progress).await;
         }
         let exchange = async {
-            let response = limit_duration(STALL_TIMEOUT, client.call(request)).await?;
-            read_body(response.map_err(allow_retry)?).await
+            let response = if request.body().content_length() >= STEP_LEN
+                && self.timeout == Timeout::Request
+            {
+                let progress = progress.clone();
+                send_in_chunks(client, request, move |len| progress.record_bytes(len)).await
+            } else {
+                limit_duration(STALL_TIMEOUT, client.call(request)).await?
+            };
+            read_body(response.map_err(allow_retry)?, progress).await
         };
         match self.timeout {
-            Timeout::Request => limit_duration(REQUEST_TIMEOUT, exchange).await?,
+            Timeout::Request => progress
+                .limit_duration(REQUEST_TIMEOUT, exchange)
+                .await
+                .map_err(create_timeout_error)?,
             Timeout::Stall => exchange.await,
         }
     }
@@ -245,10 +259,15 @@ impl Service {
     }
 }
 
-async fn read_body(response: HttpResponse) -> Result<HttpResponse, HttpError> {
+async fn read_body(
+    response: HttpResponse,
+    progress: &TransferProgress,
+) -> Result<HttpResponse, HttpError> {
     let ((parts, mut body), mut bytes) = (response.into_parts(), Vec::new());
     while let Some(frame) = limit_duration(STALL_TIMEOUT, body.frame()).await? {
-        bytes.extend_from_slice(&frame?.into_data().unwrap_or_default());
+        let data = frame?.into_data().unwrap_or_default();
+        progress.record_bytes(data.len());
+        bytes.extend_from_slice(&data);
     }
     Ok(HttpResponse::from_parts(parts, bytes.into()))
 }
@@ -266,12 +285,11 @@ async fn limit_duration<T>(
     timeout: Duration,
     future: impl Future<Output = T>,
 ) -> Result<T, HttpError> {
-    tokio::time::timeout(timeout, future).await.map_err(|_| {
-        HttpError::new(
-            HttpErrorKind::Timeout,
-            io::Error::other(format!("timed out after {timeout:?}")),
-        )
-    })
+    tokio::time::timeout(timeout, future).await.map_err(|_| create_timeout_error(timeout))
+}
+
+fn create_timeout_error(timeout: Duration) -> HttpError {
+    HttpError::new(HttpErrorKind::Timeout, io::Error::other(format!("timed out after {timeout:?}")))
 }
 
 /// Accepts the spellings that `object_store` does.

@@ -12,7 +12,8 @@ use bytes::Bytes;
 use md5::{Digest, Md5};
 use object_store::path::Path;
 use object_store::{
-    Error, GetOptions, ObjectStore, PutMode, PutResult, Result, RetryError, UpdateVersion,
+    Error, GetOptions, ObjectStore, PutMode, PutOptions, PutResult, Result, RetryError,
+    UpdateVersion,
 };
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -20,10 +21,12 @@ use tokio::sync::OnceCell;
 pub use self::client::open_bucket;
 use self::http::{Connections, NewConnection};
 use crate::error::find_response;
-use crate::identity::{IdentityCheck, ObjectOwner};
+use crate::identity::{IDENTITY_PREFIX_LEN, IdentityCheck, ObjectOwner};
 use crate::object::{
-    BackendResult, Object, ObjectName, PROBE_NAME, Route, Versioned, WriteOutcome, generate_id,
+    BackendResult, Object, ObjectName, PROBE_NAME, RECORD_NAME, Route, Versioned, WriteOutcome,
+    generate_id,
 };
+use crate::progress::TransferProgress;
 use crate::store_url::{Bucket, Provider};
 
 /// An object that exists only where a server has created it despite `If-Match`.
@@ -35,6 +38,7 @@ pub(crate) struct BucketClient {
     prefix: Path,
     connections: Arc<Connections>,
     identity: Arc<IdentityCheck>,
+    record_progress: Arc<TransferProgress>,
     /// See [`Self::probe_existence_check`].
     checks_existence: OnceCell<bool>,
 }
@@ -55,12 +59,17 @@ struct CachedCopy {
 }
 
 impl BucketClient {
-    pub fn new(bucket: &Bucket, identity: &Arc<IdentityCheck>) -> Result<Arc<Self>, String> {
+    pub fn new(
+        bucket: &Bucket,
+        identity: &Arc<IdentityCheck>,
+        record_progress: &Arc<TransferProgress>,
+    ) -> Result<Arc<Self>, String> {
         let connections = Arc::<Connections>::default();
         Ok(Arc::new(Self {
             store: client::create_reservation_client(bucket, connections.clone())?,
             connections,
             identity: identity.clone(),
+            record_progress: record_progress.clone(),
             provider: bucket.provider,
             prefix: bucket.prefix.clone(),
             checks_existence: OnceCell::new_with((bucket.provider != Provider::S3).then_some(true)),
@@ -82,7 +91,14 @@ impl BucketClient {
         if route == Route::NewConnection {
             options.extensions.insert(NewConnection);
         }
-        match self.store.get_opts(&self.prefix.clone().join(name.to_string()), options).await {
+        let path = self.prefix.clone().join(name.to_string());
+        let range = (name == ObjectName::Record).then(|| (0..IDENTITY_PREFIX_LEN as u64).into());
+        let result = match self.store.get_opts(&path, GetOptions { range, ..options.clone() }).await
+        {
+            Err(error) if is_range_refused(&error) => self.store.get_opts(&path, options).await,
+            result => result,
+        };
+        match result {
             Err(error) if is_object_absent(&error) => Ok(None),
             result => {
                 let response = result?;
@@ -133,6 +149,15 @@ impl BucketClient {
         }
     }
 
+    /// Returns the extensions of a request that transfers the object at `path`.
+    fn create_extensions(&self, path: &Path) -> ::http::Extensions {
+        let mut extensions = ::http::Extensions::new();
+        if path.filename() == Some(RECORD_NAME) {
+            extensions.insert(self.record_progress.clone());
+        }
+        extensions
+    }
+
     /// Returns `None` if the condition failed.
     async fn put_object(
         &self,
@@ -145,7 +170,8 @@ impl BucketClient {
             let version = Some(version.to_owned());
             PutMode::Update(UpdateVersion { e_tag: version.clone(), version })
         });
-        match self.store.put_opts(path, bytes.into(), mode.into()).await {
+        let options = PutOptions { extensions: self.create_extensions(path), ..mode.into() };
+        match self.store.put_opts(path, bytes.into(), options).await {
             Err(error) if is_failed_condition(&error, expected_version.is_some()) => Ok(None),
             result => result.map(Some),
         }
@@ -202,7 +228,8 @@ impl BucketObject {
     /// Transfers the bytes unless the object has the ETag of `cached`.
     async fn fetch_object(&self, cached: Option<CachedCopy>) -> BackendResult<Option<Versioned>> {
         let if_none_match = cached.as_ref().map(|copy| copy.etag.clone());
-        let options = GetOptions { if_none_match, ..GetOptions::default() };
+        let extensions = self.client.create_extensions(&self.path);
+        let options = GetOptions { if_none_match, extensions, ..GetOptions::default() };
         match (self.client.store.get_opts(&self.path, options).await, cached) {
             (Ok(response), _) => {
                 let (etag, generation) =
@@ -263,6 +290,12 @@ fn is_failed_condition(error: &Error, expects_version: bool) -> bool {
     matches!(status.map(u16::from), Some(304 | 412))
         || has_error_code(error, "BlobAlreadyExists")
         || expects_version && is_object_absent(error)
+}
+
+/// Returns whether the object is empty, or the server has ignored the request's range.
+fn is_range_refused(error: &Error) -> bool {
+    find_response(error).and_then(RetryError::status).map(u16::from) == Some(416)
+        || error.to_string().contains("non-partial response")
 }
 
 /// Returns whether the request got no response, or one that asks for a retry.

@@ -3,7 +3,7 @@
 //! A pooler in transaction mode, such as PgBouncer, runs each statement in any of its sessions. So no
 //! statement is prepared under a name, and each one checks the server's durability itself.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{ToSql, Type};
@@ -13,12 +13,13 @@ use super::login::{Login, Session};
 use crate::certificates::claim_certificate_check;
 use crate::connections::REQUEST_TIMEOUT;
 use crate::error::describe_error;
-use crate::identity::IdentityCheck;
+use crate::identity::{IDENTITY_PREFIX_LEN, IdentityCheck};
 use crate::object::{BackendResult, ObjectName, Versioned, WriteOutcome, generate_version};
+use crate::progress::TransferProgress;
 use crate::store_url::Database;
 
-const FOREIGN_RESPONSE: &str = "the response belongs to another request";
-const TABLE: &str = "public.leafsign_objects";
+pub(super) const FOREIGN_RESPONSE: &str = "the response belongs to another request";
+pub(super) const TABLE: &str = "public.leafsign_objects";
 /// Only `name` is indexed and each page keeps free space, so updates are heap-only and are pruned
 /// without a vacuum. A vacuum that truncates the table would lock it.
 const TABLE_DEFINITION: &str = "(name text PRIMARY KEY, version text NOT NULL, bytes bytea NOT NULL) \
@@ -28,6 +29,13 @@ const TABLE_DEFINITION: &str = "(name text PRIMARY KEY, version text NOT NULL, b
 static SELECT: LazyLock<String> = LazyLock::new(|| {
     format!(
         "SELECT {}, version, CASE WHEN version = $2 THEN NULL ELSE bytes END \
+         FROM (SELECT) AS server LEFT JOIN {TABLE} ON name = $1",
+        format_problem_expression()
+    )
+});
+static SELECT_PREFIX: LazyLock<String> = LazyLock::new(|| {
+    format!(
+        "SELECT {}, version, substring(bytes FOR {IDENTITY_PREFIX_LEN}) \
          FROM (SELECT) AS server LEFT JOIN {TABLE} ON name = $1",
         format_problem_expression()
     )
@@ -56,8 +64,14 @@ pub(super) struct Connection {
 impl Connection {
     /// Connects, checks the server's durability, and creates the table if it is missing.
     /// An address whose server holds another store's record counts as failed.
-    pub async fn open(database: &Database, identity: &IdentityCheck) -> BackendResult<Self> {
-        let login = &Login::load(database)?;
+    pub async fn open(
+        database: &Database,
+        identity: &IdentityCheck,
+        progress: Arc<TransferProgress>,
+    ) -> BackendResult<Self> {
+        let mut login = Login::load(database)?;
+        login.progress = progress;
+        let login = &login;
         let prepare = |session| async move {
             let connection = Self { session, tls_server: login.find_tls_server() };
             identity
@@ -86,6 +100,18 @@ impl Connection {
 
     pub fn is_closed(&self) -> bool {
         self.session.client.is_closed()
+    }
+
+    pub fn get_client(&self) -> &Client {
+        &self.session.client
+    }
+
+    /// Transfers at most [`IDENTITY_PREFIX_LEN`] of the row's bytes.
+    pub async fn read_prefix(&self, name: &str) -> BackendResult<Option<Versioned>> {
+        let row = self.get_client().query_typed_one(&SELECT_PREFIX, &[(&name, Type::TEXT)]).await?;
+        check_problem_column(&row)?;
+        let Some(version) = row.try_get(1)? else { return Ok(None) };
+        Ok(Some(Versioned { bytes: row.try_get::<_, Vec<u8>>(2)?.into(), version }))
     }
 
     /// Transfers the row's bytes only if its version differs from that of `cached`.
@@ -143,7 +169,7 @@ impl Connection {
         );
         let (client, name) = (&self.session.client, ObjectName::Record.to_string());
         let (settings, record) =
-            tokio::join!(client.batch_execute(&settings), self.read_row(&name, None));
+            tokio::join!(client.batch_execute(&settings), self.read_prefix(&name));
         settings?;
         let get_code = |error: &tokio_postgres::Error| error.code().cloned();
         match record {
@@ -152,7 +178,7 @@ impl Connection {
             {
                 check_durability(client).await?;
                 create_table(client).await?;
-                self.read_row(&name, None).await
+                self.read_prefix(&name).await
             }
             record => record,
         }
@@ -160,7 +186,7 @@ impl Connection {
 }
 
 /// Returns SQL that evaluates to the reason why the server cannot be a store, or to `NULL`.
-fn format_problem_expression() -> String {
+pub(super) fn format_problem_expression() -> String {
     format!(
         "CASE WHEN pg_is_in_recovery() \
            THEN 'the server is a standby, whose reads may be stale; name the primary' \
@@ -180,7 +206,7 @@ async fn check_durability(client: &Client) -> BackendResult<()> {
     check_problem_column(&client.query_typed_one(&query, &[]).await?)
 }
 
-fn check_problem_column(row: &Row) -> BackendResult<()> {
+pub(super) fn check_problem_column(row: &Row) -> BackendResult<()> {
     row.try_get::<_, Option<String>>(0)?.map_or(Ok(()), |problem| Err(problem.into()))
 }
 

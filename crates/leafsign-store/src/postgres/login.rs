@@ -1,6 +1,7 @@
 //! The login to a server, as libpq does it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -20,6 +21,7 @@ use crate::connections::REQUEST_TIMEOUT;
 use crate::error::describe_error;
 use crate::libpq_parameters::parse_methods;
 use crate::object::BackendResult;
+use crate::progress::TransferProgress;
 use crate::store_url::{Database, is_socket_directory};
 
 /// The default of the parameter `connect_timeout`; it covers eight round trips between continents.
@@ -35,6 +37,8 @@ pub(super) struct Login {
     allowed_methods: AllowedMethods,
     /// Why `config` has no password. The server may not require one.
     missing_password_cause: Option<String>,
+    /// Gets the bytes that its sessions move.
+    pub progress: Arc<TransferProgress>,
 }
 
 /// A client, and the task that serves its socket.
@@ -79,6 +83,7 @@ impl Login {
             tls: TlsConfig::load(&settings)?,
             allowed_methods: settings.get_text("require_auth").map(parse_methods).transpose()?,
             missing_password_cause: password.err(),
+            progress: Arc::default(),
             settings,
         })
     }
@@ -117,13 +122,13 @@ impl Login {
 
     /// With `sslmode=prefer`, a server on this machine that refuses the login gets another without TLS.
     async fn open_session(&self, address: &Address) -> BackendResult<Session> {
-        let socket = open_socket(address, &self.settings).await?;
+        let socket = open_socket(address, &self.settings, self.progress.clone()).await?;
         let error = match self.log_in(socket, self.tls.mode).await {
             Ok(session) => return Ok(session),
             Err(error) => self.describe_failure(&*error),
         };
         if self.tls.mode == SslMode::Prefer
-            && let Ok(socket) = open_socket(address, &self.settings).await
+            && let Ok(socket) = open_socket(address, &self.settings, self.progress.clone()).await
             && let Ok(session) = self.log_in(socket, SslMode::Disable).await
         {
             return Ok(session);

@@ -3,22 +3,33 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use leafsign_process::resolver::resolve_host;
 use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpStream, UnixStream};
 use tokio_util::either::Either;
 
 use super::settings::Settings;
+use crate::progress::TransferProgress;
 use crate::store_url::{DEFAULT_PORT, is_socket_directory};
 
 /// The defaults of Linux distributions' builds of libpq, and of PostgreSQL's own.
 const DEFAULT_DIRECTORIES: [&str; 2] = ["/var/run/postgresql", "/tmp"];
 /// Shorter than a firewall's idle timeout; the system's default is two hours.
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(30);
+/// The kernel accepts no more unsent bytes, so that the progress of an upload shows.
+const MAX_UNSENT_LEN: u32 = 64 << 10;
 
-pub(super) type Socket = Either<TcpStream, UnixStream>;
+/// Reports the bytes that it moves.
+pub(super) struct Socket {
+    stream: Either<TcpStream, UnixStream>,
+    progress: Arc<TransferProgress>,
+}
 
 #[derive(Clone, Debug)]
 pub(super) enum Address {
@@ -54,20 +65,24 @@ pub(super) async fn list_addresses(settings: &Settings) -> io::Result<Vec<Addres
     Ok(addresses.into_iter().map(Address::Tcp).collect())
 }
 
-pub(super) async fn open_socket(address: &Address, settings: &Settings) -> io::Result<Socket> {
+pub(super) async fn open_socket(
+    address: &Address,
+    settings: &Settings,
+    progress: Arc<TransferProgress>,
+) -> io::Result<Socket> {
     let name_step = |error| io::Error::other(format!("error connecting to server: {error}"));
     match address {
         Address::Tcp(address) => {
             let stream = TcpStream::connect(address).await.map_err(name_step)?;
             set_tcp_options(&stream, settings)?;
-            Ok(Either::Left(stream))
+            Ok(Socket { stream: Either::Left(stream), progress })
         }
         Address::Unix(path) => {
             let stream = UnixStream::connect(path).await.map_err(name_step)?;
             if let Some(expected_user) = settings.get_text("requirepeer") {
                 check_peer(&stream, expected_user)?;
             }
-            Ok(Either::Right(stream))
+            Ok(Socket { stream: Either::Right(stream), progress })
         }
     }
 }
@@ -75,6 +90,8 @@ pub(super) async fn open_socket(address: &Address, settings: &Settings) -> io::R
 fn set_tcp_options(stream: &TcpStream, settings: &Settings) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let socket = SockRef::from(stream);
+    // Without it, a buffer hides the end of an upload, which only takes more attempts.
+    _ = socket.set_tcp_notsent_lowat(MAX_UNSENT_LEN);
     let get_positive = |name| settings.get_number::<u32>(name).filter(|number| *number > 0);
     let get_seconds = |name| get_positive(name).map(|seconds| Duration::from_secs(seconds.into()));
     if let Some(timeout_ms) = get_positive("tcp_user_timeout") {
@@ -101,5 +118,40 @@ fn check_peer(stream: &UnixStream, expected_user: &str) -> io::Result<()> {
         false => Err(io::Error::other(format!(
             "requirepeer is {expected_user:?}, but the server runs as the user {user_id}"
         ))),
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let previous_len = buffer.filled().len();
+        let result = ready!(Pin::new(&mut self.stream).poll_read(context, buffer));
+        self.progress.record_bytes(buffer.filled().len() - previous_len);
+        Poll::Ready(result)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.stream).poll_write(context, bytes);
+        written.map_ok(|byte_count| {
+            self.progress.record_bytes(byte_count);
+            byte_count
+        })
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }

@@ -230,6 +230,15 @@ impl ReplicaMachine {
         );
     }
 
+    pub fn extend_store_timeout(&mut self, process_id: u64, sequence: u64, duration_ms: u64) {
+        let process = self.process.as_mut().filter(|process| process.id == process_id);
+        if let Some((_, deadline)) =
+            process.and_then(|it| it.memory.store_operations.get_mut(&sequence))
+        {
+            *deadline += Duration::from_millis(duration_ms);
+        }
+    }
+
     pub fn receive_store_response(&mut self, process_id: u64, response: StoreResponse) {
         let process = self.process.as_mut().filter(|process| process.id == process_id);
         if process

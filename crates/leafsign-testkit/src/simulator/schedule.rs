@@ -420,6 +420,7 @@ impl Schedule {
     fn generate_store_degradation(&mut self, world: &World) -> Option<Fault> {
         let mut degradation = StoreDegradation {
             delay_ms: choose(&mut self.rng, &[0, 0, 100, 1500]),
+            record_transfer_ms: 0,
             refuses_writes: self.rng.bool(),
             refuses_record_writes: false,
             lost_reply_percent: choose(&mut self.rng, &[0, 0, 30, 100]),

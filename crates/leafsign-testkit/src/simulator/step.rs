@@ -7,7 +7,7 @@ use leafsign_ledger::ReplicaError;
 use leafsign_ledger::disk::{Damage, read_metadata};
 use leafsign_ledger::replica::Input as ReplicaInput;
 use leafsign_ledger::reservations::{
-    Content, StoreOperation, StoreRequest, StoreResponse, StoreResult,
+    Content, ObjectName, StoreOperation, StoreRequest, StoreResponse, StoreResult,
 };
 use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_protocol::operator::OperatorCertificate;
@@ -161,6 +161,14 @@ impl World {
         let replayed = store.responses.replay_response(connection, &operation);
         let (is_replayed, degradation) = (replayed.is_some(), store.get_degradation(now_ms));
         let is_creation = matches!(operation, StoreOperation::Write { expected_version: None, .. });
+        let is_record_write = matches!(
+            (address.name, &operation),
+            (ObjectName::Record, StoreOperation::Write { .. })
+        );
+        let transfer_ms = if is_record_write { degradation.record_transfer_ms } else { 0 };
+        if let Some(replica) = self.replicas.get_mut(&caller) {
+            replica.extend_store_timeout(process_id, sequence, transfer_ms);
+        }
         let is_revoked = self.operator.revoked_queries.contains(&split_query(&address.url).1);
         let mut result = replayed.unwrap_or_else(|| match is_revoked {
             true => Ok(StoreResult::Denied("the credentials are revoked".into())),
@@ -190,7 +198,7 @@ impl World {
         }
         let payload =
             Payload::StoreResponse { process_id, response: StoreResponse { sequence, result } };
-        let sent_ms = now_ms + self.settings.step_ms + degradation.delay_ms;
+        let sent_ms = now_ms + self.settings.step_ms + degradation.delay_ms + transfer_ms;
         self.network
             .send_packet(sent_ms, Packet { from: NodeId::Store(store_index), to: caller, payload });
         Ok(())

@@ -60,6 +60,8 @@ pub struct Store {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StoreDegradation {
     pub delay_ms: u64,
+    /// Added to each write of the record. That transfer advances, so the driver extends its timeout.
+    pub record_transfer_ms: u64,
     pub refuses_writes: bool,
     /// Like `refuses_writes`, but heads can still be written.
     pub refuses_record_writes: bool,

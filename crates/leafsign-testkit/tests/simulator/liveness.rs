@@ -58,6 +58,7 @@ fn generate_fault(world: &World, node: NodeId, rng: &mut Rng) -> Fault {
     match (rng.u8(..6), node) {
         (0 | 1, NodeId::Store(index)) => {
             let degradation = StoreDegradation {
+                record_transfer_ms: 0,
                 delay_ms: [0, 400, 3000][rng.usize(..3)],
                 refuses_writes: rng.bool(),
                 refuses_record_writes: false,

@@ -39,6 +39,7 @@ mod seals;
 mod sectors_upgrade;
 mod slow_disks;
 mod slow_links;
+mod slow_records;
 mod slowest_request;
 mod stalls;
 mod store_responses;

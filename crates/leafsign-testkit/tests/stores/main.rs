@@ -10,6 +10,7 @@ mod directory;
 mod google;
 mod identity;
 mod libpq;
+mod long_records;
 mod postgres;
 mod power_loss;
 mod unsaved_writes;

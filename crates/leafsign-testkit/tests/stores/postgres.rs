@@ -63,19 +63,13 @@ fn start_slow_proxy(target: SocketAddr) -> MockServer {
 
 /// The record of 20,000 keys has about this length.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the write of a long record times out although it advances")]
-async fn known_issue_writes_a_long_record_over_a_slow_link() {
+async fn writes_a_long_record_over_a_slow_link() {
     let server = PostgresServer::start();
     let proxy = start_slow_proxy(server.address);
     let url = server.create_store("store");
     let store = open_store(&url.replace(&server.address.to_string(), &proxy.address.to_string()));
     let short = crate::write_record(&store, "short", None).await;
-    let result =
-        store.write(ObjectName::Record, vec![7; 900_000].into(), Some(&short.version)).await;
-    if let Err(error) = result {
-        assert!(error.to_string().contains("timed out"), "{error}");
-        panic!("known issue: the write of a long record times out although it advances: {error}");
-    }
+    crate::write_record(&store, &"x".repeat(900_000), Some(&short)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

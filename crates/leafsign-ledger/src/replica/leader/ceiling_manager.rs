@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use leafsign_protocol::{MessageDigest, SlotSet, TeamId};
 
@@ -25,10 +26,15 @@ use crate::work::AppliedSummary;
 /// A restore skips the reserve, which is between these fractions of a key's capacity.
 const MIN_RESERVE_DIVISOR: u64 = 65_536;
 const MAX_RESERVE_DIVISOR: u64 = 256;
+/// A reserve lasts for at least this many writes of the record. A raise starts once half of it is used, and
+/// can wait for the write before it.
+const RESERVED_WRITE_COUNT: u32 = 4;
 
 #[derive(Clone, Debug)]
 pub(super) struct CeilingManager {
     reserved_seconds: u64,
+    /// Of the latest accepted write, in the slowest store of its quorum.
+    write_duration: Duration,
     /// The latest write. It goes on for the slower stores after its acceptance.
     write: Option<Write>,
     is_write_due: bool,
@@ -85,6 +91,7 @@ impl CeilingManager {
             StoreRecord { keys: state.list_absent_keys().collect(), ..StoreRecord::default() };
         Self {
             reserved_seconds,
+            write_duration: Duration::ZERO,
             write: None,
             is_write_due: true,
             recorded_slots: None,
@@ -204,6 +211,7 @@ impl CeilingManager {
         let may_step =
             effects.is_none() && (!is_joint || record_write.confirm_destination(now, objects));
         if let Some(effects) = accepted_effects {
+            self.write_duration = record_write.get_write_duration(objects);
             self.check_recorded_ceilings(entry.get_state(), &effects.ceilings);
             self.recorded_slots = Some(placement.layout.get_slots());
             self.recorded_set_number = has_membership.then_some(placement.set_number);
@@ -255,9 +263,10 @@ impl CeilingManager {
             .sum();
         let waiting_count =
             waiting_count.min(leaves.get_unspent().saturating_sub(key.policy.held_leaves));
+        let seconds =
+            self.reserved_seconds.max((RESERVED_WRITE_COUNT * self.write_duration).as_secs());
         // Waiting requests are demand that the rate cannot show yet.
-        let demand =
-            (summary.rates.get_peak_rate(key_index, key) + waiting_count) * self.reserved_seconds;
+        let demand = (summary.rates.get_peak_rate(key_index, key) + waiting_count) * seconds;
         let reserve = demand.max(leaves.capacity / MIN_RESERVE_DIVISOR);
         // A restore skips the leased leaves too, so they count toward the maximum.
         let reserve =

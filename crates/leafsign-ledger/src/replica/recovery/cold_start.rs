@@ -280,6 +280,10 @@ impl ColdStart {
         let (caller, slot, slots) = (attempt.caller, self.config.slot, self.config.slots);
         context.nodes.slots = slots;
         context.nodes.participants.retain(|report| slots.contains(report.id.slot));
+        let now = context.now.monotonic;
+        if context.objects.has_long_transfer(now) && !matches!(attempt.step, Step::Prepared(_)) {
+            attempt.deadline = attempt.deadline.max(now + STEP_TIMEOUT);
+        }
         let error = match self.advance_guarded_step(&mut attempt, &mut context) {
             Ok(Some(event)) => {
                 self.attempt =

@@ -20,7 +20,8 @@ use crate::connections::REQUEST_TIMEOUT;
 pub(super) const STALL_TIMEOUT: Duration = REQUEST_TIMEOUT.saturating_mul(5);
 /// In bytes per second. It bounds the timeout of an upload whose progress is hidden.
 const MIN_UPLOAD_RATE: u64 = 60_000;
-const CHUNK_LEN: usize = 16 << 10;
+/// The HTTP client buffers 16 chunks, whose progress is hidden.
+const CHUNK_LEN: usize = 4 << 10;
 
 #[derive(Debug)]
 pub(super) struct Uploader {
@@ -50,20 +51,13 @@ impl Uploader {
         client: &reqwest::Client,
         request: HttpRequest,
     ) -> Result<HttpResponse, HttpError> {
-        let (parts, body) = request.into_parts();
-        let bytes = body.collect().await?.to_bytes();
-        let max_timeout = STALL_TIMEOUT + Duration::from_secs(bytes.len() as u64 / MIN_UPLOAD_RATE);
+        let byte_count = request.body().content_length() as u64;
+        let max_timeout = STALL_TIMEOUT + Duration::from_secs(byte_count / MIN_UPLOAD_RATE);
         let timeout = max_timeout.min(*self.stall_timeout.lock());
         let progress = Progress { last_time: Instant::now(), longest_pause: Duration::ZERO };
         let progress = Arc::new(Mutex::new(progress));
-        let (byte_count, body_progress) = (bytes.len(), progress.clone());
-        let chunks = (0..byte_count).step_by(CHUNK_LEN).map(move |start| {
-            body_progress.lock().record_step();
-            Ok::<_, Infallible>(bytes.slice(start..byte_count.min(start + CHUNK_LEN)))
-        });
-        let mut headers = parts.headers;
-        headers.insert(reqwest::header::CONTENT_LENGTH, byte_count.into());
-        let request = client.request(parts.method, parts.uri.to_string()).headers(headers);
+        let body_progress = progress.clone();
+        let upload = send_in_chunks(client, request, move |_| body_progress.lock().record_step());
         let get_deadline = || progress.lock().last_time + timeout;
         let stall = async {
             while Instant::now() < get_deadline() {
@@ -71,23 +65,41 @@ impl Uploader {
             }
         };
         let response = tokio::select! {
-            result = request.body(reqwest::Body::wrap_stream(stream::iter(chunks))).send() => result,
+            result = upload => result?,
             () = stall => {
                 *self.stall_timeout.lock() = 2 * timeout;
                 let error = io::Error::other(format!("the upload made no progress for {timeout:?}"));
                 return Err(HttpError::new(HttpErrorKind::Request, error));
             }
         };
-        let response = response.map_err(convert_error)?;
         let mut progress = progress.lock();
         progress.record_step();
         // A short upload says nothing about the buffers that a long one fills.
         if max_timeout >= *self.stall_timeout.lock() {
             *self.stall_timeout.lock() = STALL_TIMEOUT.max(2 * progress.longest_pause);
         }
-        let response: http::Response<reqwest::Body> = response.into();
-        Ok(response.map(|body| HttpResponseBody::new(body.map_err(convert_error))))
+        Ok(response)
     }
+}
+
+/// Calls `report_chunk` with the length of each part of the body that the HTTP client takes.
+pub(super) async fn send_in_chunks(
+    client: &reqwest::Client,
+    request: HttpRequest,
+    report_chunk: impl Fn(usize) + Send + 'static,
+) -> Result<HttpResponse, HttpError> {
+    let (mut parts, body) = request.into_parts();
+    let mut bytes = body.collect().await?.to_bytes();
+    parts.headers.insert(reqwest::header::CONTENT_LENGTH, bytes.len().into());
+    let chunks = (0..bytes.len().div_ceil(CHUNK_LEN)).map(move |_| {
+        let chunk = bytes.split_to(CHUNK_LEN.min(bytes.len()));
+        report_chunk(chunk.len());
+        Ok::<_, Infallible>(chunk)
+    });
+    let request = client.request(parts.method, parts.uri.to_string()).headers(parts.headers);
+    let response = request.body(reqwest::Body::wrap_stream(stream::iter(chunks))).send().await;
+    let response: http::Response<reqwest::Body> = response.map_err(convert_error)?.into();
+    Ok(response.map(|body| HttpResponseBody::new(body.map_err(convert_error))))
 }
 
 fn convert_error(error: reqwest::Error) -> HttpError {
