@@ -63,7 +63,11 @@ impl LedgerState {
     pub fn advance_clock(&mut self, wall_time_ms: u64, elapsed_us: u64) {
         let (previous_ms, approval_time) = (self.get_expiry_time_ms(), self.get_approval_time());
         self.header.clock.wall_time_ms = wall_time_ms;
+        let previous_second = self.header.clock.elapsed_us / super::MICROS_PER_SECOND;
         self.header.clock.elapsed_us += elapsed_us;
+        if self.header.clock.elapsed_us / super::MICROS_PER_SECOND != previous_second {
+            self.update_counter_terms();
+        }
         let step_back_ms = self.expiry_time_ms.saturating_sub(wall_time_ms);
         if self.header.has_version_4() && !(1..=MAX_CLOCK_STEP_MS).contains(&step_back_ms) {
             self.expiry_time_ms = wall_time_ms;
@@ -80,19 +84,6 @@ impl LedgerState {
     /// Returns the wall time by which tokens expire.
     pub fn get_expiry_time_ms(&self) -> u64 {
         self.header.clock.wall_time_ms.max(self.expiry_time_ms)
-    }
-
-    /// Returns a checksum of what bounds each key's unspent leaves. It leaves out how the others
-    /// divide into spent and skipped ones, which a speculative state does not know after a rebinding.
-    /// It includes the recent changes, so that no later entry confirms one that only the leader accepted.
-    pub fn compute_counter_checksum(&self) -> u64 {
-        let counters = self.keys.iter().flat_map(|key| {
-            [key.leaves.get_remaining(), key.leaves.leased, key.leaves.skipped_by_refusal]
-        });
-        let operation_ids = self.recent_operations.iter().map(|(id, _)| (id ^ (id >> 64)) as u64);
-        counters.chain(operation_ids).fold(0, |checksum: u64, counter| {
-            (checksum.rotate_left(23) ^ counter).wrapping_mul(0x9e37_79b9_7f4a_7c15)
-        })
     }
 
     pub fn apply_decision(

@@ -202,6 +202,7 @@ pub fn decode_state(bytes: &[u8], version: u32) -> Result<LedgerState, DecodeErr
         members: version_2.members,
         replica_changes: Default::default(),
         keys: version_2.keys.into_iter().map(|key| super::SharedKey::new(key.into())).collect(),
+        counter_terms: Default::default(),
         key_names: version_2.key_names,
         key_ids: version_2.key_ids,
         tree_blocks: version_3.tree_blocks,

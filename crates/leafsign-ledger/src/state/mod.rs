@@ -18,6 +18,7 @@ mod check;
 mod chunked_vec;
 mod contexts;
 mod controls;
+mod counter_checksum;
 mod decision;
 mod demand;
 mod effects;
@@ -75,6 +76,7 @@ pub use self::check::CheckFailure;
 pub use self::chunked_vec::ChunkedVec;
 pub use self::contexts::{Context, OpenContexts};
 pub use self::controls::Controls;
+pub use self::counter_checksum::CounterTerms;
 pub use self::decision::access::{
     ApprovalRequest, CachedLogin, ControlEvent, Quorum, Subject, TokenCreation, TokenProfile,
 };
@@ -141,6 +143,8 @@ pub struct LedgerState {
     // Keys, their trees, and the sessions that lease their leaves.
     /// Indexed by [`KeyIndex`]; a key is never removed.
     pub keys: ChunkedVec<SharedKey>,
+    #[serde(skip)]
+    pub counter_terms: Arc<CounterTerms>,
     pub key_names: Arc<HashedMap<CompactString, KeyIndex>>,
     pub key_ids: Arc<HashedMap<KeyId, KeyIndex>>,
     pub tree_blocks: TreeBlocks,

@@ -179,6 +179,7 @@ impl Applier {
 
 impl Snapshot {
     pub fn describe_key(&self, key_index: KeyIndex) -> KeyStatus {
+        self.state.assert_intact_counters(key_index);
         let (key, header) = (self.state.get_key(key_index), &self.state.header);
         let (identity, leaves) = (&key.identity, &key.leaves);
         let (unspent, leaves_per_hour) =

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use leafsign_protocol::{MessageDigest, SlotSet, TeamId};
 
-use super::Context;
 use super::certification::Certification;
 use super::controls::ControlRecording;
 use super::entry::EntryBuilder;
 use super::sector_placement::{SectorPlacement, accept_sectors};
+use super::{Context, MAX_VISITED_KEY_COUNT};
 use crate::migration::unfinished_move::{find_successor_urls, is_between_sets};
 use crate::reservations::{
     RecordFormat, RecordSet, RecordWrite, RecordedKey, StoreChange, StorePlacement, StoreRecord,
@@ -198,7 +198,9 @@ impl CeilingManager {
             self.ceiling_ids.clear();
             self.is_write_due = true;
         }
-        if self.is_write_due(entry.get_state(), summary) {
+        if self.is_write_due(entry.get_state(), summary)
+            && self.prepare_write(entry.get_state(), summary)
+        {
             self.start_write(entry.get_state(), placement, context);
         }
         let Some(Write { record_write, effects, .. }) = &mut self.write else {
@@ -302,7 +304,6 @@ impl CeilingManager {
         let (summary, header) = (context.summary, state.header);
         let answers = std::mem::take(&mut self.answers);
         let mut effects = WriteEffects { answers, ..WriteEffects::default() };
-        self.add_new_keys(state);
         let committed_us = summary.header.clock.elapsed_us;
         let controls = self.control_recording.start_write(state, committed_us, &self.ceiling_ids);
         if !controls.is_empty() {
@@ -340,21 +341,36 @@ impl CeilingManager {
         });
     }
 
-    fn add_new_keys(&mut self, state: &LedgerState) {
-        let Self { record, ceiling_ids, active_keys, placed_keys, .. } = self;
-        let new_keys = state.list_keys().skip(ceiling_ids.len());
-        let new_keys = Vec::from_iter(new_keys.map(|(key_index, key)| {
+    /// Adds a part of the keys that the record lacks, and returns whether it has them all.
+    fn prepare_write(&mut self, state: &LedgerState, summary: &AppliedSummary) -> bool {
+        // A write visits each active key. The use of a key makes it active again.
+        for key_index in self.add_new_keys(state) {
+            if self.get_target_ceiling(state, summary, key_index)
+                > state.get_key(key_index).leaves.ceiling
+            {
+                self.active_keys.insert(key_index);
+            }
+        }
+        self.ceiling_ids.len() == state.keys.len()
+    }
+
+    fn add_new_keys(&mut self, state: &LedgerState) -> Vec<KeyIndex> {
+        let Self { record, ceiling_ids, placed_keys, .. } = self;
+        let indexes = (ceiling_ids.len() as u32..state.keys.len() as u32).map(KeyIndex);
+        let indexes = Vec::from_iter(indexes.take(MAX_VISITED_KEY_COUNT));
+        let new_keys = Vec::from_iter(indexes.iter().map(|&key_index| {
+            let key = state.get_key(key_index);
             let recorded_key = key.to_recorded_key(state.header.epoch);
             if let SectorState::Placed(_) = key.sectors {
                 placed_keys.insert(key_index);
             }
             ceiling_ids.push(recorded_key.id);
-            active_keys.insert(key_index);
             recorded_key
         }));
         if !new_keys.is_empty() {
             record.merge_keys(new_keys);
         }
+        indexes
     }
 
     /// Returns the ceilings that exceed the log's.
@@ -432,6 +448,15 @@ fn count_admissible(state: &LedgerState, key_index: KeyIndex, team_id: TeamId) -
 mod tests {
     use super::*;
     use crate::state::tests::fixture::{Fixture, KEY};
+
+    #[test]
+    fn adds_a_bounded_count_of_keys_in_one_step() {
+        let mut state = Fixture::new("h10w8", 1).state;
+        (0..2 * MAX_VISITED_KEY_COUNT).for_each(|_| state.keys.push(state.keys[0].clone()));
+        let mut manager = CeilingManager::new(&state, 1);
+        let counts = [(); 4].map(|()| manager.add_new_keys(&state).len());
+        assert_eq!(counts, [MAX_VISITED_KEY_COUNT, MAX_VISITED_KEY_COUNT, 1, 0]);
+    }
 
     #[test]
     #[should_panic(expected = "exceeds the written ceiling")]

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use leafsign_flow::StageMetrics;
 use leafsign_protocol::{TreeId, is_mutant};
 
+use super::MAX_VISITED_KEY_COUNT;
 use super::entry::EntryBuilder;
 use crate::state::{Decision, KeyIndex, LedgerState};
 use crate::work::AppliedSummary;
@@ -18,6 +19,8 @@ const MAX_JOB_TREE_COUNT: usize = 8;
 pub(super) struct Certification {
     /// The keys that may have a built tree below their ceiling without a certificate.
     keys: BTreeMap<KeyIndex, Option<CeilingRaise>>,
+    /// The keys from before this leader that `keys` does not account for yet.
+    unvisited_indexes: std::ops::Range<u32>,
     running: BTreeSet<TreeId>,
     /// The key of the latest job.
     last_key: Option<KeyIndex>,
@@ -31,8 +34,8 @@ struct CeilingRaise {
 
 impl Certification {
     pub fn new(state: &LedgerState) -> Self {
-        let keys = state.list_keys().map(|(key_index, _)| (key_index, None)).collect();
-        Self { keys, running: BTreeSet::new(), last_key: None }
+        let unvisited_indexes = 0..state.keys.len() as u32;
+        Self { keys: BTreeMap::new(), unvisited_indexes, running: BTreeSet::new(), last_key: None }
     }
 
     pub fn get_metrics(&self) -> StageMetrics {
@@ -61,6 +64,9 @@ impl Certification {
         }
         let applied_index = summary.mark.map(|mark| mark.position.index);
         let max_index = applied_index.min(summary.header.get_accepted_index());
+        for index in self.unvisited_indexes.by_ref().take(MAX_VISITED_KEY_COUNT) {
+            self.keys.entry(KeyIndex(index)).or_default();
+        }
         self.keys.retain(|key_index, raise| {
             raise.take_if(|raise| Some(raise.entry_index) <= applied_index);
             state.get_key(*key_index).list_uncertified_trees().next().is_some()

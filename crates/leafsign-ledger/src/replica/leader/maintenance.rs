@@ -3,7 +3,7 @@
 use super::entry::EntryBuilder;
 use super::leases::Leases;
 use crate::migration::unfinished_move::is_between_sets;
-use crate::state::{Decision, KeyIndex};
+use crate::state::{ChunkedVec, Decision, Key, KeyIndex, SharedKey};
 
 /// Each check looks at this fraction of the keys' leases.
 const SWEEP_CHECK_COUNT: u32 = 20;
@@ -13,10 +13,14 @@ const EXPIRED_TOKEN_RETENTION_MS: u64 = 3_600_000;
 const MAX_SWEPT_BLOCK_COUNT: usize = 4;
 const MAX_REMOVED_TOKEN_COUNT: usize = 256;
 
-/// Visits every key once in [`SWEEP_CHECK_COUNT`] checks.
+/// Visits every key once in [`SWEEP_CHECK_COUNT`] checks, unless it has been idle since its last visit.
 #[derive(Clone, Debug, Default)]
 pub(super) struct KeySweep {
     check_count: u32,
+    /// At the sweep's start. The state copies a key before it changes it, so the address shows a change.
+    keys: ChunkedVec<SharedKey>,
+    /// By key index: whether it has no lease, and too few trees to archive any.
+    idle_flags: Vec<bool>,
 }
 
 impl KeySweep {
@@ -27,14 +31,27 @@ impl KeySweep {
         leases: &mut Leases,
         block_slice_count: u32,
     ) {
+        let keys = &entry.get_state().keys;
+        self.idle_flags.resize(keys.len(), false);
+        for (index, _) in keys.list_changed_items(&self.keys, SharedKey::ptr_eq) {
+            self.idle_flags[index] = false;
+        }
         if self.check_count == 0 {
+            self.keys = keys.clone();
             leases.remove_closed_sessions(entry.get_state());
         }
         self.check_count = (self.check_count + 1) % SWEEP_CHECK_COUNT;
         let key_count = entry.get_state().keys.len() as u32;
         for key_index in (self.check_count..key_count).step_by(SWEEP_CHECK_COUNT as usize) {
+            let is_idle = &mut self.idle_flags[key_index as usize];
+            if *is_idle {
+                continue;
+            }
             leases.shrink_idle_leases(entry, KeyIndex(key_index));
             archive_old_trees(entry, block_slice_count, KeyIndex(key_index));
+            let key = entry.get_state().get_key(KeyIndex(key_index));
+            *is_idle = key.leaves.leases.iter().next().is_none()
+                && key.trees.size() < 2 * count_block_trees(key, block_slice_count) as usize;
         }
     }
 }
@@ -65,9 +82,12 @@ pub fn raise_version(entry: &mut EntryBuilder, cluster_version: u32) {
     }
 }
 
+fn count_block_trees(key: &Key, block_slice_count: u32) -> u32 {
+    block_slice_count.div_ceil(key.get_layout().get_slice_count())
+}
+
 fn archive_old_trees(entry: &mut EntryBuilder, block_slice_count: u32, key_index: KeyIndex) {
-    let slice_count = entry.get_state().get_key(key_index).get_layout().get_slice_count();
-    let tree_count = block_slice_count.div_ceil(slice_count);
+    let tree_count = count_block_trees(entry.get_state().get_key(key_index), block_slice_count);
     for _ in 0..MAX_SWEPT_BLOCK_COUNT {
         let (key, min_count) = (entry.get_state().get_key(key_index), 2 * tree_count as usize);
         let is_due = key.trees.size() >= min_count

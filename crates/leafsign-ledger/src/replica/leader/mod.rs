@@ -94,6 +94,8 @@ use crate::{ReplicaConfig, ReplicaError};
 /// The applier looks rounds up while this thread starts and decides others. If they are full, these
 /// are about 50 ms of work, so that a pause of either thread does not leave the other idle.
 const MAX_ROUND_COUNT: usize = 16;
+/// A new leader's components visit this many keys in one step, which takes a few milliseconds.
+const MAX_VISITED_KEY_COUNT: usize = 2048;
 /// Over 140 ms at 100 MB a second.
 const MAX_UNAPPLIED_BYTES: usize = 16 << 20;
 

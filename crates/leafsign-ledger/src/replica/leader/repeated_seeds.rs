@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use leafsign_protocol::{Refusal, is_mutant};
 
+use super::MAX_VISITED_KEY_COUNT;
 use super::entry::EntryBuilder;
 use crate::replica::stores::Stores;
 use crate::reservations::{RecordedKey, SeedId};
@@ -39,16 +40,25 @@ impl KeyIdentifiers {
         }
     }
 
+    /// Adds a part of the keys, so that a creation does not have to add them all at once.
+    pub fn add_next_keys(&mut self, state: &LedgerState) {
+        self.add_keys(state, state.keys.len().min(self.key_count + MAX_VISITED_KEY_COUNT));
+    }
+
+    fn add_keys(&mut self, state: &LedgerState, end_index: usize) {
+        for index in std::mem::replace(&mut self.key_count, end_index)..end_index {
+            self.identifiers
+                .insert(get_identifier(&state.keys[index].identity.public_key).to_vec());
+        }
+    }
+
     /// Refuses a key that repeats one of this history, or one that only the stores know.
     pub fn check_key_is_new(
         &mut self,
         state: &LedgerState,
         key: &GeneratedKey,
     ) -> Result<(), Refusal> {
-        for index in std::mem::replace(&mut self.key_count, state.keys.len())..state.keys.len() {
-            self.identifiers
-                .insert(get_identifier(&state.keys[index].identity.public_key).to_vec());
-        }
+        self.add_keys(state, state.keys.len());
         let identifier = get_identifier(&key.public_key);
         let is_repeated = state.key_ids.contains_key(&key.id)
             || state.is_key_lost(&key.public_key)

@@ -137,6 +137,7 @@ impl From<Version5State> for LedgerState {
             members: layout.members,
             replica_changes: layout.replica_changes,
             keys: layout.keys,
+            counter_terms: Default::default(),
             key_names: layout.key_names,
             key_ids: layout.key_ids,
             tree_blocks: layout.tree_blocks,

@@ -222,7 +222,8 @@ fn create_log() -> Vec<Entry> {
             description: "remove".into(),
         },
     ]);
-    fixture.apply_valid([Decision::CheckCounters(fixture.state.compute_counter_checksum())]);
+    let checksum = fixture.state.compute_counter_checksum();
+    fixture.apply_valid([Decision::CheckCounters(checksum)]);
     // The first outcome is removed at once.
     fixture.apply_valid([0, fixture.wall_time_ms].map(|started_at_ms| {
         let identity = CallIdentity { started_at_ms, nonce: "nonce".into() };
