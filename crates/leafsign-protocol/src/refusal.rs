@@ -67,6 +67,11 @@ pub enum Refusal {
     ChangeApprovalPending(String),
     #[error("the key is retired; use its successor")]
     KeyRetired,
+    /// Only in replies, never in the log. Since wire version 7.
+    #[error(
+        "a majority of the reservation stores must record a new key, but most are empty or unavailable; repair them as `leafsign cluster status` advises, and then check whether the key exists"
+    )]
+    StoresUnusable,
 }
 
 /// The `code` of an HTTP error.
@@ -157,6 +162,7 @@ impl Refusal {
             | Self::TreeNotReady
             | Self::LedgerFull
             | Self::ArchiveUnverified
+            | Self::StoresUnusable
             | Self::RecordDamaged { .. } => ErrorCode::Unavailable,
         }
     }

@@ -72,11 +72,15 @@ impl Replica {
         let refusal = match check_key_request(&snapshot.state, operation_id, &token_hash, spec) {
             // As for the leader's answer, the stores must know the key, so that a restore can name it.
             Ok(false) if !self.is_key_recorded(&snapshot.state, &spec.name) => {
-                self.stores.poll_records(self.now.monotonic);
-                return self.decline_submission(waiter, actions);
+                if !self.stores.are_records_unusable() {
+                    self.stores.poll_records(self.now.monotonic);
+                    return self.decline_submission(waiter, actions);
+                }
+                self.refuse_for_stores(waiter)
             }
             Ok(false) => return self.enqueue_query(waiter, mark, deadline, query, actions),
             Ok(true) if self.is_ledger_full() => Refusal::LedgerFull,
+            Ok(true) if self.stores.are_records_lost() => self.refuse_for_stores(waiter),
             Ok(true) => {
                 let source = match &spec.import {
                     Some(import) => KeySource::Imported(spec.params, import.clone()),
@@ -99,6 +103,15 @@ impl Replica {
         let outcome =
             Outcome::Admin { operation_id, result: Err(refusal), token_owner: Appended(None) };
         self.send_reply(waiter, mark, deadline, Content::Outcome(outcome), actions);
+    }
+
+    /// Returns a refusal that is not final, and reads the records again for the caller's next attempt.
+    fn refuse_for_stores(&mut self, waiter: Waiter) -> Refusal {
+        self.stores.poll_records(self.now.monotonic);
+        match self.signers.has_own_release(waiter.connection) {
+            true => Refusal::StoresUnusable,
+            false => Refusal::OperationExpired,
+        }
     }
 
     /// Returns whether a majority of the records, as last read, has the key `name` of `state`.

@@ -70,6 +70,11 @@ impl Signers {
         self.connections.get(&id).is_some_and(|(_, connection)| !connection.has_details)
     }
 
+    /// Returns whether the signer on connection `id` runs this release, and so decodes each of its replies.
+    pub fn has_own_release(&self, id: ConnectionId) -> bool {
+        self.connections.get(&id).is_some_and(|(_, it)| it.release == leafsign_protocol::RELEASE)
+    }
+
     /// Lists each connected process, and each of `sessions` that has none, by name.
     pub fn list_statuses(&self, sessions: &Sessions) -> (Vec<SignerStatus>, Vec<SignerInstance>) {
         let create_status = |name: &str, session_id| SignerStatus {

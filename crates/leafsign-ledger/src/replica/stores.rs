@@ -17,7 +17,7 @@ use crate::reservations::{
     SealWrite, StoreLayout, StoreMember, StoreMembership, StorePlacement, StoreRecord, StoredHead,
     compute_store_id, resolve_url,
 };
-use crate::timing::{HEAD_READ_INTERVAL, IDLE_ENTRY_INTERVAL, STATUS_INTERVAL};
+use crate::timing::{HEAD_READ_INTERVAL, IDLE_ENTRY_INTERVAL, STATUS_INTERVAL, STORE_TIMEOUT};
 
 #[derive(Clone, Debug)]
 pub struct Stores {
@@ -328,6 +328,26 @@ impl Stores {
             |member: &StoreMember| unusable.clone().any(|(id, _)| id == member.store_id);
         objects.clone().all(|(_, object)| object.get_error().is_none())
             || self.records.get_membership().has_quorum(|member| !is_unusable(member))
+    }
+
+    /// Returns whether the empty stores leave no quorum. That holds for every replica alike.
+    pub fn are_records_lost(&self) -> bool {
+        self.lacks_quorum_without(|_| false)
+    }
+
+    /// Like [`Self::are_records_lost`], but the stores that keep failing count too.
+    pub fn are_records_unusable(&self) -> bool {
+        self.lacks_quorum_without(|object| object.get_failure_duration() >= STORE_TIMEOUT)
+    }
+
+    fn lacks_quorum_without(&self, is_excluded: impl Fn(&Object) -> bool) -> bool {
+        !self.records.has_quorum(|member_id| {
+            !self.records.list_objects(&self.objects).any(|(store_id, object)| {
+                store_id == member_id
+                    && (is_excluded(object)
+                        || matches!(self.classify_record(store_id, object), RecordState::Empty))
+            })
+        })
     }
 
     pub fn list_valid_records(&self) -> impl Iterator<Item = (&Object, &StoreRecord)> {

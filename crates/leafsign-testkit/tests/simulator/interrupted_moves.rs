@@ -4,8 +4,8 @@ use leafsign_ledger::reservations::ObjectName;
 use leafsign_protocol::mutants::Mutant;
 use leafsign_protocol::operator::{OperatorError, RecoveryPlan, RestoreRequest, StoreState};
 use leafsign_testkit::simulator::{
-    Cut, Fault, MAIN_KEY, NodeId, Property, Request, Settings, StoreDegradation, World,
-    create_key_request, create_refill_request, run_scenario,
+    Cut, Fault, MAIN_KEY, NodeId, Property, Settings, StoreDegradation, World,
+    create_refill_request, run_scenario,
 };
 use rayon::prelude::*;
 
@@ -330,24 +330,6 @@ fn reports_a_refill_whose_majority_is_lost_afterwards() {
             let empty_stores = status.stores.iter().filter(|it| it.state == StoreState::Empty);
             assert_eq!(empty_stores.count(), 2, "{:?}", status.stores);
         }
-        world.inject_fault(Fault::EraseDisks(world.list_stores()));
-        kill(world, world.list_nodes(), 100);
-        wait_for_seal(world)?;
-        start_generation(world).map(drop)
-    });
-}
-
-#[test]
-#[should_panic(expected = "known issue: a key creation gets no answer while most records are lost")]
-fn known_issue_answers_a_key_creation_while_most_records_are_lost() {
-    assert_passes(&create_settings(), |world| {
-        (0..2).for_each(|index| world.delete_object(NodeId::Store(index), ObjectName::Record));
-        let request = Request::Admin(create_key_request("new", "h5w2", 40));
-        let answer = world.call_signer(0, request, 90_000)?;
-        assert!(
-            answer.is_some(),
-            "known issue: a key creation gets no answer while most records are lost"
-        );
         world.inject_fault(Fault::EraseDisks(world.list_stores()));
         kill(world, world.list_nodes(), 100);
         wait_for_seal(world)?;

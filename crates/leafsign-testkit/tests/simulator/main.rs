@@ -46,6 +46,7 @@ mod store_responses;
 mod team_limits;
 mod unfinished_generations;
 mod unhealthy_leaders;
+mod unrecorded_keys;
 
 use leafsign_testkit::simulator::{run_seed, run_seeds};
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use leafsign_protocol::{MessageDigest, SlotSet, TeamId};
+use leafsign_protocol::{MessageDigest, Refusal, SlotSet, TeamId};
 
 use super::certification::Certification;
 use super::controls::ControlRecording;
@@ -61,6 +61,8 @@ pub(super) struct CeilingManager {
     requested_counts: BTreeMap<KeyIndex, u64>,
     /// They wait for the next write.
     answers: Vec<(Origin, Answer)>,
+    /// The origins of the key creations whose answers wait for a write.
+    key_creations: BTreeSet<Origin>,
 }
 
 #[derive(Clone, Debug)]
@@ -107,6 +109,7 @@ impl CeilingManager {
             waiting_messages: BTreeMap::new(),
             requested_counts: BTreeMap::new(),
             answers: Vec::new(),
+            key_creations: BTreeSet::new(),
         }
     }
 
@@ -193,6 +196,9 @@ impl CeilingManager {
         }) {
             self.restart_write();
         }
+        if !self.key_creations.is_empty() && context.stores.are_records_unusable() {
+            self.return_key_creations(entry);
+        }
         let next_index = context.raft.get_log().get_next_index();
         if self.sector_placement.advance_placement(entry, summary, next_index) {
             self.ceiling_ids.clear();
@@ -213,6 +219,7 @@ impl CeilingManager {
         let may_step =
             effects.is_none() && (!is_joint || record_write.confirm_destination(now, objects));
         if let Some(effects) = accepted_effects {
+            effects.answers.iter().for_each(|(origin, _)| _ = self.key_creations.remove(origin));
             self.write_duration = record_write.get_write_duration(objects);
             self.check_recorded_ceilings(entry.get_state(), &effects.ceilings);
             self.recorded_slots = Some(placement.layout.get_slots());
@@ -228,6 +235,30 @@ impl CeilingManager {
     pub fn answer_after_record_write(&mut self, origin: Origin, answer: Answer) {
         self.answers.push((origin, answer));
         self.is_write_due = true;
+    }
+
+    /// Like [`Self::answer_after_record_write`]. A creation has no deadline, so it ends if no write can succeed.
+    pub fn answer_key_creation(&mut self, origin: Origin, answer: Answer) {
+        self.key_creations.insert(origin);
+        self.answer_after_record_write(origin, answer);
+    }
+
+    /// Makes the signers submit the waiting creations again. Their replicas then name the cause.
+    fn return_key_creations(&mut self, entry: &mut EntryBuilder) {
+        let origins = std::mem::take(&mut self.key_creations);
+        let effects = self.write.as_mut().and_then(|write| write.effects.as_mut());
+        for answers in
+            effects.map(|effects| &mut effects.answers).into_iter().chain([&mut self.answers])
+        {
+            for (origin, mut answer) in
+                answers.extract_if(.., |(origin, _)| origins.contains(origin))
+            {
+                if let Answer::Admin { result, .. } = &mut answer {
+                    *result = Err(Refusal::TreeNotReady);
+                }
+                entry.answer(origin, answer);
+            }
+        }
     }
 
     /// Requests a write if half of the key's reserve is used.

@@ -331,7 +331,7 @@ impl Leader {
                         context.stores,
                         &creation,
                     );
-                    self.ceilings.answer_after_record_write(origin, answer);
+                    self.ceilings.answer_key_creation(origin, answer);
                 }
                 Subject::FaultySlice(slice) => {
                     if entry.get_state().leaf_hashes.is_unchecked(slice) {
