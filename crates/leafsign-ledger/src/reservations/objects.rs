@@ -12,7 +12,7 @@ use aws_lc_rs::hmac;
 use bytes::Bytes;
 use leafsign_flow::{DurationHistogram, RoundTripEstimator};
 use leafsign_protocol::{Epoch, is_mutant};
-use leafsign_store::ObjectName;
+use leafsign_store::{ObjectName, StoreUrl};
 
 pub use super::content::{Content, ObjectAddress, WrittenObject, are_bytes_equal};
 use super::head::Head;
@@ -27,6 +27,8 @@ use crate::timing::{MIN_STORE_TIMEOUT, STATUS_INTERVAL, STORE_TIMEOUT};
 const TIMEOUT_FACTOR: u32 = 4;
 /// A transfer of a record of this length can take several round trips.
 const LONG_RECORD_LEN: usize = 16 << 10;
+/// The rate of a TCP connection with a round trip of 140 ms and 1% packet loss.
+const LOSSY_BYTES_PER_MS: u64 = 125;
 /// Fewer reads do not show a store's distance, since the first includes the login.
 const MIN_DISTANCE_READ_COUNT: u32 = 4;
 
@@ -483,9 +485,14 @@ impl Object {
         self.write_latency.get_smoothed().or(self.read_latency.get_smoothed())
     }
 
-    /// Returns the time of the last successful write, or zero.
-    pub fn get_last_write_duration(&self) -> Duration {
-        self.last_write_duration
+    /// Returns the time to allow for the next write to the store at `url`: that of the last successful
+    /// one, or of a whole transfer once packets get lost.
+    pub fn estimate_write_duration(&self, url: &str) -> Duration {
+        let len = self.observation.as_ref().map_or(0, |observation| observation.bytes.len());
+        let is_slow = len >= LONG_RECORD_LEN
+            && StoreUrl::parse(url).is_ok_and(|url| url.transfers_whole_record());
+        let transfer_ms = if is_slow { len as u64 / LOSSY_BYTES_PER_MS } else { 0 };
+        self.last_write_duration.max(Duration::from_millis(transfer_ms))
     }
 
     pub fn get_write_durations(&self) -> DurationHistogram {

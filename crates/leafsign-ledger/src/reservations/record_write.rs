@@ -49,11 +49,14 @@ impl RecordWrite {
         })
     }
 
-    /// Returns the longest of the last writes to the stores that hold the value.
-    pub fn get_write_duration(&self, objects: &Objects) -> Duration {
+    /// Returns the time to allow for the next write to the stores that hold the value.
+    pub fn estimate_write_duration(&self, objects: &Objects) -> Duration {
         let is_holder = |store_id| self.list_holders().any(|holder| holder.0 == store_id);
-        let holders = self.set.list_objects(objects).filter(|(store_id, _)| is_holder(*store_id));
-        holders.map(|(_, object)| object.get_last_write_duration()).max().unwrap_or_default()
+        let holders = self.set.list_stores().filter(|(store_id, _)| is_holder(*store_id));
+        let estimates = holders.filter_map(|(_, address)| {
+            Some(objects.find_object(address)?.estimate_write_duration(&address.url))
+        });
+        estimates.max().unwrap_or_default()
     }
 
     pub fn is_complete(&self) -> bool {

@@ -77,6 +77,11 @@ impl StoreUrl {
         }
     }
 
+    /// Returns whether each write of the record, and each read of a change, sends it whole over a network.
+    pub fn transfers_whole_record(&self) -> bool {
+        matches!(self.location, Location::Bucket(_))
+    }
+
     /// Fails if the store cannot take the hundreds of writes per second that a head receives.
     pub fn can_hold_heads(&self) -> Result<(), StoreError> {
         match &self.location {

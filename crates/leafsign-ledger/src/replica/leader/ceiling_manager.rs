@@ -33,7 +33,7 @@ const RESERVED_WRITE_COUNT: u32 = 4;
 #[derive(Clone, Debug)]
 pub(super) struct CeilingManager {
     reserved_seconds: u64,
-    /// Of the latest accepted write, in the slowest store of its quorum.
+    /// To allow for a write to the quorum of the latest accepted one.
     write_duration: Duration,
     /// The latest write. It goes on for the slower stores after its acceptance.
     write: Option<Write>,
@@ -220,7 +220,7 @@ impl CeilingManager {
             effects.is_none() && (!is_joint || record_write.confirm_destination(now, objects));
         if let Some(effects) = accepted_effects {
             effects.answers.iter().for_each(|(origin, _)| _ = self.key_creations.remove(origin));
-            self.write_duration = record_write.get_write_duration(objects);
+            self.write_duration = record_write.estimate_write_duration(objects);
             self.check_recorded_ceilings(entry.get_state(), &effects.ceilings);
             self.recorded_slots = Some(placement.layout.get_slots());
             self.recorded_set_number = has_membership.then_some(placement.set_number);

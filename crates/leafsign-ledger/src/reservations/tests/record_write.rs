@@ -247,3 +247,24 @@ fn never_lowers_a_format_and_keeps_the_fields_of_format_2() {
     assert_eq!(list_formats(&fixture), [const { RecordFormat::V3 }; 3]);
     assert_eq!(fixture.list_ceilings(), [Some(20); 3]);
 }
+
+#[test]
+fn allows_a_long_record_in_a_bucket_the_time_of_a_lossy_link() {
+    for (url, key_count, expected_s) in
+        [("s3://bucket/a", 100, 0), ("s3://bucket/a", 50_000, 4), ("postgres://host/a", 50_000, 0)]
+    {
+        let membership = StoreMembership::new(REVISION, &[url.to_owned()], 0);
+        let create_key = |index: u32| {
+            RecordedKey::from_ceiling(CeilingId::from_public_key(&index.to_le_bytes()), 1)
+        };
+        let record =
+            StoreRecord { keys: (0..key_count).map(create_key).collect(), ..create_record(0) };
+        let record = record.with_membership(&membership);
+        let mut fixture =
+            Fixture { set: RecordSet::new(membership, &[]), ..Fixture::new([None, None, None]) };
+        fixture.set_stored(0, record.clone());
+        let mut write = fixture.start_write(record);
+        fixture.run_write(&mut write, &[0]);
+        assert_eq!(write.estimate_write_duration(&fixture.objects).as_secs(), expected_s, "{url}");
+    }
+}
