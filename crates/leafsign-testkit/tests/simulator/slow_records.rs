@@ -41,3 +41,20 @@ fn restore_outlasts_slow_writes_of_the_record() {
         Ok(())
     });
 }
+
+/// A bucket takes 100,000 keys whole, which lasts about this long at 1% packet loss.
+#[test]
+#[should_panic(
+    expected = "known issue: a jump of the load waits for a whole transfer of the record"
+)]
+fn known_issue_signs_a_jump_of_the_load_during_a_slow_write_of_the_record() {
+    assert_passes(&create_settings(), |world| {
+        slow_down_records(world, 20_000);
+        send_burst(world, 100)?;
+        assert!(
+            try_sign(world, 0, MAIN_KEY, 10_000)?,
+            "known issue: a jump of the load waits for a whole transfer of the record"
+        );
+        Ok(())
+    });
+}
