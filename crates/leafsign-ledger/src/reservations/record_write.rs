@@ -49,6 +49,16 @@ impl RecordWrite {
         })
     }
 
+    /// Returns the time to allow for the next write to the stores that hold the value.
+    pub fn estimate_write_duration(&self, objects: &Objects) -> Duration {
+        let is_holder = |store_id| self.list_holders().any(|holder| holder.0 == store_id);
+        let holders = self.set.list_stores().filter(|(store_id, _)| is_holder(*store_id));
+        let estimates = holders.filter_map(|(_, address)| {
+            Some(objects.find_object(address)?.estimate_write_duration(&address.url))
+        });
+        estimates.max().unwrap_or_default()
+    }
+
     pub fn is_complete(&self) -> bool {
         self.list_holders().count() == self.comparisons.len()
     }

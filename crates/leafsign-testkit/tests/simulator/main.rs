@@ -39,12 +39,14 @@ mod seals;
 mod sectors_upgrade;
 mod slow_disks;
 mod slow_links;
+mod slow_records;
 mod slowest_request;
 mod stalls;
 mod store_responses;
 mod team_limits;
 mod unfinished_generations;
 mod unhealthy_leaders;
+mod unrecorded_keys;
 
 use leafsign_testkit::simulator::{run_seed, run_seeds};
 

@@ -5,14 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
-use leafsign_protocol::{MessageDigest, SlotSet, TeamId};
+use leafsign_protocol::{MessageDigest, Refusal, SlotSet, TeamId};
 
-use super::Context;
 use super::certification::Certification;
 use super::controls::ControlRecording;
 use super::entry::EntryBuilder;
 use super::sector_placement::{SectorPlacement, accept_sectors};
+use super::{Context, MAX_VISITED_KEY_COUNT};
 use crate::migration::unfinished_move::{find_successor_urls, is_between_sets};
 use crate::reservations::{
     RecordFormat, RecordSet, RecordWrite, RecordedKey, StoreChange, StorePlacement, StoreRecord,
@@ -25,10 +26,15 @@ use crate::work::AppliedSummary;
 /// A restore skips the reserve, which is between these fractions of a key's capacity.
 const MIN_RESERVE_DIVISOR: u64 = 65_536;
 const MAX_RESERVE_DIVISOR: u64 = 256;
+/// A reserve lasts for at least this many writes of the record. A raise starts once half of it is used, and
+/// can wait for the write before it.
+const RESERVED_WRITE_COUNT: u32 = 4;
 
 #[derive(Clone, Debug)]
 pub(super) struct CeilingManager {
     reserved_seconds: u64,
+    /// To allow for a write to the quorum of the latest accepted one.
+    write_duration: Duration,
     /// The latest write. It goes on for the slower stores after its acceptance.
     write: Option<Write>,
     is_write_due: bool,
@@ -55,6 +61,8 @@ pub(super) struct CeilingManager {
     requested_counts: BTreeMap<KeyIndex, u64>,
     /// They wait for the next write.
     answers: Vec<(Origin, Answer)>,
+    /// The origins of the key creations whose answers wait for a write.
+    key_creations: BTreeSet<Origin>,
 }
 
 #[derive(Clone, Debug)]
@@ -85,6 +93,7 @@ impl CeilingManager {
             StoreRecord { keys: state.list_absent_keys().collect(), ..StoreRecord::default() };
         Self {
             reserved_seconds,
+            write_duration: Duration::ZERO,
             write: None,
             is_write_due: true,
             recorded_slots: None,
@@ -100,6 +109,7 @@ impl CeilingManager {
             waiting_messages: BTreeMap::new(),
             requested_counts: BTreeMap::new(),
             answers: Vec::new(),
+            key_creations: BTreeSet::new(),
         }
     }
 
@@ -186,12 +196,17 @@ impl CeilingManager {
         }) {
             self.restart_write();
         }
+        if !self.key_creations.is_empty() && context.stores.are_records_unusable() {
+            self.return_key_creations(entry);
+        }
         let next_index = context.raft.get_log().get_next_index();
         if self.sector_placement.advance_placement(entry, summary, next_index) {
             self.ceiling_ids.clear();
             self.is_write_due = true;
         }
-        if self.is_write_due(entry.get_state(), summary) {
+        if self.is_write_due(entry.get_state(), summary)
+            && self.prepare_write(entry.get_state(), summary)
+        {
             self.start_write(entry.get_state(), placement, context);
         }
         let Some(Write { record_write, effects, .. }) = &mut self.write else {
@@ -204,6 +219,8 @@ impl CeilingManager {
         let may_step =
             effects.is_none() && (!is_joint || record_write.confirm_destination(now, objects));
         if let Some(effects) = accepted_effects {
+            effects.answers.iter().for_each(|(origin, _)| _ = self.key_creations.remove(origin));
+            self.write_duration = record_write.estimate_write_duration(objects);
             self.check_recorded_ceilings(entry.get_state(), &effects.ceilings);
             self.recorded_slots = Some(placement.layout.get_slots());
             self.recorded_set_number = has_membership.then_some(placement.set_number);
@@ -218,6 +235,30 @@ impl CeilingManager {
     pub fn answer_after_record_write(&mut self, origin: Origin, answer: Answer) {
         self.answers.push((origin, answer));
         self.is_write_due = true;
+    }
+
+    /// Like [`Self::answer_after_record_write`]. A creation has no deadline, so it ends if no write can succeed.
+    pub fn answer_key_creation(&mut self, origin: Origin, answer: Answer) {
+        self.key_creations.insert(origin);
+        self.answer_after_record_write(origin, answer);
+    }
+
+    /// Makes the signers submit the waiting creations again. Their replicas then name the cause.
+    fn return_key_creations(&mut self, entry: &mut EntryBuilder) {
+        let origins = std::mem::take(&mut self.key_creations);
+        let effects = self.write.as_mut().and_then(|write| write.effects.as_mut());
+        for answers in
+            effects.map(|effects| &mut effects.answers).into_iter().chain([&mut self.answers])
+        {
+            for (origin, mut answer) in
+                answers.extract_if(.., |(origin, _)| origins.contains(origin))
+            {
+                if let Answer::Admin { result, .. } = &mut answer {
+                    *result = Err(Refusal::TreeNotReady);
+                }
+                entry.answer(origin, answer);
+            }
+        }
     }
 
     /// Requests a write if half of the key's reserve is used.
@@ -255,9 +296,10 @@ impl CeilingManager {
             .sum();
         let waiting_count =
             waiting_count.min(leaves.get_unspent().saturating_sub(key.policy.held_leaves));
+        let seconds =
+            self.reserved_seconds.max((RESERVED_WRITE_COUNT * self.write_duration).as_secs());
         // Waiting requests are demand that the rate cannot show yet.
-        let demand =
-            (summary.rates.get_peak_rate(key_index, key) + waiting_count) * self.reserved_seconds;
+        let demand = (summary.rates.get_peak_rate(key_index, key) + waiting_count) * seconds;
         let reserve = demand.max(leaves.capacity / MIN_RESERVE_DIVISOR);
         // A restore skips the leased leaves too, so they count toward the maximum.
         let reserve =
@@ -293,7 +335,6 @@ impl CeilingManager {
         let (summary, header) = (context.summary, state.header);
         let answers = std::mem::take(&mut self.answers);
         let mut effects = WriteEffects { answers, ..WriteEffects::default() };
-        self.add_new_keys(state);
         let committed_us = summary.header.clock.elapsed_us;
         let controls = self.control_recording.start_write(state, committed_us, &self.ceiling_ids);
         if !controls.is_empty() {
@@ -331,21 +372,36 @@ impl CeilingManager {
         });
     }
 
-    fn add_new_keys(&mut self, state: &LedgerState) {
-        let Self { record, ceiling_ids, active_keys, placed_keys, .. } = self;
-        let new_keys = state.list_keys().skip(ceiling_ids.len());
-        let new_keys = Vec::from_iter(new_keys.map(|(key_index, key)| {
+    /// Adds a part of the keys that the record lacks, and returns whether it has them all.
+    fn prepare_write(&mut self, state: &LedgerState, summary: &AppliedSummary) -> bool {
+        // A write visits each active key. The use of a key makes it active again.
+        for key_index in self.add_new_keys(state) {
+            if self.get_target_ceiling(state, summary, key_index)
+                > state.get_key(key_index).leaves.ceiling
+            {
+                self.active_keys.insert(key_index);
+            }
+        }
+        self.ceiling_ids.len() == state.keys.len()
+    }
+
+    fn add_new_keys(&mut self, state: &LedgerState) -> Vec<KeyIndex> {
+        let Self { record, ceiling_ids, placed_keys, .. } = self;
+        let indexes = (ceiling_ids.len() as u32..state.keys.len() as u32).map(KeyIndex);
+        let indexes = Vec::from_iter(indexes.take(MAX_VISITED_KEY_COUNT));
+        let new_keys = Vec::from_iter(indexes.iter().map(|&key_index| {
+            let key = state.get_key(key_index);
             let recorded_key = key.to_recorded_key(state.header.epoch);
             if let SectorState::Placed(_) = key.sectors {
                 placed_keys.insert(key_index);
             }
             ceiling_ids.push(recorded_key.id);
-            active_keys.insert(key_index);
             recorded_key
         }));
         if !new_keys.is_empty() {
             record.merge_keys(new_keys);
         }
+        indexes
     }
 
     /// Returns the ceilings that exceed the log's.
@@ -423,6 +479,15 @@ fn count_admissible(state: &LedgerState, key_index: KeyIndex, team_id: TeamId) -
 mod tests {
     use super::*;
     use crate::state::tests::fixture::{Fixture, KEY};
+
+    #[test]
+    fn adds_a_bounded_count_of_keys_in_one_step() {
+        let mut state = Fixture::new("h10w8", 1).state;
+        (0..2 * MAX_VISITED_KEY_COUNT).for_each(|_| state.keys.push(state.keys[0].clone()));
+        let mut manager = CeilingManager::new(&state, 1);
+        let counts = [(); 4].map(|()| manager.add_new_keys(&state).len());
+        assert_eq!(counts, [MAX_VISITED_KEY_COUNT, MAX_VISITED_KEY_COUNT, 1, 0]);
+    }
 
     #[test]
     #[should_panic(expected = "exceeds the written ceiling")]
