@@ -34,6 +34,9 @@ pub const SCRUB_PERIOD: Duration = Duration::from_secs(7 * 86_400);
 pub const DISK_SPACE_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the upload of a new key's trees.
 pub const KEY_UPLOAD_TIMEOUT: Duration = Duration::from_secs(120);
+/// Idle cores build one tree and this much traffic beyond the frontier. What is not urgent of that
+/// is the reserve that lets signers drain a backlog without building.
+pub const BUILD_AHEAD_SECONDS: u64 = 8;
 /// A better replica takes the lead once it has been better for this long.
 pub const HANDOVER_DELAY: Duration = Duration::from_secs(3);
 /// The same for a replica that hears a signer, while the leader hears none. A signer that starts

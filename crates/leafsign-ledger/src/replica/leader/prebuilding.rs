@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, VecDeque};
 use leafsign_lms::KeyParams;
 use leafsign_protocol::Refusal;
 
-use super::trees::BUILD_AHEAD_SECONDS;
 use crate::state::{Key, KeyIndex, LedgerState, SliceLayout};
+use crate::timing::BUILD_AHEAD_SECONDS;
 
 /// The slices that all keys together keep built: 537 million leaves of default keys, in 18 GB. The unit
 /// is slices since each takes an offset in the state, however few leaves it has.

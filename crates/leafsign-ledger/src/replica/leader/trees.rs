@@ -16,12 +16,10 @@ use super::entry::EntryBuilder;
 use super::prebuilding::Prebuilding;
 use super::uploads::Uploads;
 use crate::state::{Decision, Key, KeyIndex, LedgerState, SliceLayout};
+use crate::timing::BUILD_AHEAD_SECONDS;
 use crate::work::{AppliedSummary, BuiltNodes};
 use crate::{KeyEncryptionKey, ReplicaError};
 
-/// Idle cores build one tree and this much traffic beyond the frontier. What is not urgent of that
-/// is the reserve that lets signers drain a backlog without building.
-pub(super) const BUILD_AHEAD_SECONDS: u64 = 8;
 /// The time for a busy signer to build a slice, and for the ledger to log and certify it.
 const LEAD_SECONDS: u64 = 2;
 const MIN_BUILD_AHEAD_LEAVES: u64 = 1024;
