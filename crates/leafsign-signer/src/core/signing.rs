@@ -1,11 +1,12 @@
 //! The CPU stage: bound requests wait in a fair queue, and for their tree and subtree.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_flow::{DelayWindow, Permit, ServiceRate, Stage, StageMetrics};
 use leafsign_lms::{SignError, Subtree};
+use leafsign_protocol::limits::ATTEMPT_TIMEOUT;
 use leafsign_protocol::signer::{CONGESTION_DELAY, TreeAccess};
 use leafsign_protocol::{TeamId, TreeId};
 
@@ -30,6 +31,12 @@ const SUBTREE_COST: usize = 32;
 /// A stall of the ledger is a gap of this length between two bindings, of which the second is late.
 /// The bindings of the same time after it are its backlog.
 const STALL_DURATION: Duration = Duration::from_millis(100);
+/// Later bindings join that backlog until it has drained, for at most this long.
+const MAX_DRAIN_DURATION: Duration = ATTEMPT_TIMEOUT;
+/// A request that starts this long after its deadline still reaches a caller in the same region in time.
+const DEADLINE_MARGIN: Duration = Duration::from_millis(30);
+/// The backlog of a stall gets this many times the work of the batches and the costly replays.
+const DELAYED_WEIGHT: usize = 7;
 
 #[derive(Clone)]
 pub(super) struct SigningQueue {
@@ -37,9 +44,17 @@ pub(super) struct SigningQueue {
     stage: Stage<Flow, BoundRequest>,
     /// Of the signatures that were computed, so that callers who leave do not raise it.
     rate: ServiceRate,
-    /// The backlog of a stall, by deadline, which goes before `stage`. Turns would leave a large team's
+    /// The same while the window is full. At a light load, signatures share no batch and wait for
+    /// the sockets, so `rate` is then far below that at which a backlog drains.
+    saturated_rate: ServiceRate,
+    is_saturated: bool,
+    /// The backlog of a stall, by deadline, which mostly precedes `stage`. Turns would leave a large team's
     /// oldest requests behind the newest ones of all others.
     delayed: BTreeMap<(Duration, CallId), BoundRequest>,
+    /// Those of `delayed` that have had their turn, and then waited for a dependency. They pass the window.
+    resumed: VecDeque<BoundRequest>,
+    /// How many of `delayed` go before the next request of `stage`.
+    stage_debt: usize,
     bound_at: Duration,
     stall_ended_at: Option<Duration>,
     thread_count: usize,
@@ -72,6 +87,11 @@ struct BoundRequest {
     /// Whether it was last queued in its team's costly flow.
     is_costly: bool,
     is_delayed: bool,
+    is_resumed: bool,
+}
+
+fn get_cost(is_costly: bool) -> usize {
+    if is_costly { SUBTREE_COST } else { 1 }
 }
 
 impl SigningQueue {
@@ -82,8 +102,12 @@ impl SigningQueue {
             ServiceRate::new(HEARTBEAT_INTERVAL, FIRST_RATE_PER_THREAD * thread_count as f64);
         Self {
             stage,
+            saturated_rate: rate.clone(),
+            is_saturated: false,
             rate,
             delayed: BTreeMap::new(),
+            resumed: VecDeque::new(),
+            stage_debt: 0,
             bound_at: Duration::ZERO,
             stall_ended_at: None,
             thread_count,
@@ -108,7 +132,15 @@ impl SigningQueue {
 
     /// Returns how many signatures the threads can compute in `duration`.
     pub fn estimate_capacity(&self, duration: Duration) -> usize {
-        self.rate.estimate_work(duration).max(MIN_WINDOW_PER_THREAD * self.thread_count)
+        let count = self.rate.estimate_work(duration);
+        let count = count.max(self.saturated_rate.estimate_work(duration));
+        count.max(MIN_WINDOW_PER_THREAD * self.thread_count)
+    }
+
+    /// Call it during a stall that outlasts the callers' timeout. Much of its backlog then has no caller,
+    /// so a presumed rate that is too high would bind requests which only delay their own retries.
+    pub fn reset_saturated_rate(&mut self) {
+        self.saturated_rate = self.rate.clone();
     }
 
     /// Removes and returns the requests that `is_removed` accepts, except those in a sign job.
@@ -137,13 +169,33 @@ impl SigningQueue {
         if delay >= CONGESTION_DELAY && now >= previous_at + STALL_DURATION {
             self.stall_ended_at = Some(now);
         }
-        self.stall_ended_at.is_some_and(|ended_at| now < ended_at + STALL_DURATION)
+        // Once the oldest is late, this order would sign each request just as its caller times out.
+        let is_timely = self
+            .delayed
+            .first_key_value()
+            .is_some_and(|((deadline, _), _)| now < *deadline + DEADLINE_MARGIN);
+        let duration = if is_timely { MAX_DRAIN_DURATION } else { STALL_DURATION };
+        self.stall_ended_at.is_some_and(|ended_at| now < ended_at + duration)
     }
 
-    /// Removes the next request, unless the window is full.
+    /// Removes the next request, unless it must wait for room in the window.
     fn pop_request(&mut self, now: Duration) -> Option<BoundRequest> {
-        let delayed = (self.stage.window.get_available() > 0).then(|| self.delayed.pop_first());
-        delayed.flatten().map(|(_, bound)| bound).or_else(|| self.stage.pop_item(now))
+        if let Some(bound) = self.resumed.pop_front() {
+            return Some(bound);
+        }
+        if self.stage.window.get_available() == 0 {
+            return None;
+        }
+        if (self.stage_debt > 0 || self.stage.queue.is_empty())
+            && let Some((_, bound)) = self.delayed.pop_first()
+        {
+            self.stage_debt = self.stage_debt.saturating_sub(1);
+            return Some(bound);
+        }
+        let bound = self.stage.pop_item(now)?;
+        let is_draining = !self.delayed.is_empty();
+        self.stage_debt = if is_draining { DELAYED_WEIGHT * get_cost(bound.is_costly) } else { 0 };
+        Some(bound)
     }
 
     fn queue_request(&mut self, bound: BoundRequest, is_costly: bool) {
@@ -153,7 +205,7 @@ impl SigningQueue {
             return;
         }
         let flow = Flow { team_id: bound.binding.get_leaf().team_id, is_costly };
-        let cost = if is_costly { SUBTREE_COST } else { 1 };
+        let cost = get_cost(is_costly);
         // The requests that an election delayed are the oldest, and should still be signed first.
         let deadline = bound.pending.deadline + CONGESTION_DELAY;
         self.stage.push_group(flow, deadline, cost, [BoundRequest { is_costly, ..bound }]);
@@ -162,6 +214,10 @@ impl SigningQueue {
     fn record_work(&mut self, now: Duration, signed_count: usize) {
         let busy_count = self.stage.window.get_in_flight().min(self.thread_count);
         self.rate.record_work(now, signed_count, busy_count as f64 / self.thread_count as f64);
+        let is_saturated = self.stage.window.get_available() == 0 || self.count_queued() > 0;
+        let was_saturated = std::mem::replace(&mut self.is_saturated, is_saturated);
+        let saturated_count = if was_saturated { signed_count } else { 0 };
+        self.saturated_rate.record_work(now, saturated_count, f64::from(is_saturated));
     }
 
     fn add_waiter(&mut self, dependency: Dependency, bound: BoundRequest) {
@@ -170,7 +226,10 @@ impl SigningQueue {
 
     fn resume_waiters(&mut self, dependency: Dependency) {
         for bound in self.waiters.remove(&dependency).unwrap_or_default() {
-            self.queue_request(bound, false);
+            match bound.is_delayed {
+                true => self.resumed.push_back(BoundRequest { is_resumed: true, ..bound }),
+                false => self.queue_request(bound, false),
+            }
         }
     }
 }
@@ -202,7 +261,8 @@ impl Core {
         pending.may_be_bound = true;
         pending.expires_at = pending.expires_at.max(now + LEDGER_TIMEOUT);
         let is_light = self.is_light(pending.call.client);
-        let bound = BoundRequest { pending, binding, is_costly: false, is_delayed };
+        let bound =
+            BoundRequest { pending, binding, is_costly: false, is_delayed, is_resumed: false };
         if is_light {
             self.dispatch_request(bound, context);
         } else {
@@ -237,8 +297,13 @@ impl Core {
             if tree.locate_leaf(leaf.leaf_index + 1) != subtree_id {
                 self.trees.drop_checkpoints(subtree_id);
             }
-            let BoundRequest { mut pending, binding, is_delayed, .. } = bound;
-            let client = if is_delayed { Client::Delayed } else { Client::Team(leaf.team_id) };
+            let BoundRequest { mut pending, binding, is_delayed, is_resumed, .. } = bound;
+            // The threads have later requests of the backlog in their own queue.
+            let client = if is_delayed && !is_resumed {
+                Client::Delayed
+            } else {
+                Client::Team(leaf.team_id)
+            };
             self.step_durations.signing_wait.record_duration(pending.finish_step(now));
             let permit = Some(signing.stage.window.acquire(now, 1));
             return context.actions.push(Action::Sign(SignJob {

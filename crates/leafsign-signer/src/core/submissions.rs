@@ -321,7 +321,11 @@ impl Core {
         if std::mem::take(&mut self.submissions.has_abandoned_request) {
             stage.record_excess(now);
         }
-        if stage.window.detect_stall(now)
+        let is_stalled = stage.window.detect_stall(now);
+        if is_stalled {
+            self.signing.reset_saturated_rate();
+        }
+        if is_stalled
             || self.replicas.get_home().is_none()
             || self.session.get_fencing_token().is_none()
         {

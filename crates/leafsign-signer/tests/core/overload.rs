@@ -51,6 +51,8 @@ struct Model {
     bottleneck: Bottleneck,
     on_timeout: OnTimeout,
     max_attempt_count: usize,
+    capacity: usize,
+    round_trip_ms: u64,
     /// By the index of a call.
     choose_team: fn(usize) -> u8,
     now_ms: u64,
@@ -62,6 +64,8 @@ struct Model {
     timers: BTreeSet<(u64, usize)>,
     cancelled_ids: [BTreeSet<CallId>; SIGNER_COUNT],
     pause_ms: Range<u64>,
+    /// Unlike a pause, an election delays no reply that is on its way.
+    elected_ms: u64,
     /// Batches with their signer's index.
     ledger_queue: VecDeque<(usize, Batch)>,
     ledger_credit: usize,
@@ -76,6 +80,8 @@ impl Model {
             bottleneck,
             on_timeout,
             max_attempt_count,
+            capacity: CAPACITY,
+            round_trip_ms: ROUND_TRIP_MS,
             choose_team: |index| if index.is_multiple_of(200) { LIGHT_TEAM } else { 1 },
             now_ms: 0,
             signers: vec![Harness::start_with_capacity(8192); SIGNER_COUNT],
@@ -84,6 +90,7 @@ impl Model {
             timers: BTreeSet::new(),
             cancelled_ids: Default::default(),
             pause_ms: 0..0,
+            elected_ms: 0,
             ledger_queue: VecDeque::new(),
             ledger_credit: 0,
             replies: VecDeque::new(),
@@ -93,8 +100,9 @@ impl Model {
 
     /// Offers `load_percent` of the capacity. By default one call in 200 is from `LIGHT_TEAM`.
     fn run_load(&mut self, load_percent: usize, duration_ms: u64) {
+        let capacity = self.capacity;
         for _ in 0..duration_ms {
-            let count_calls = |time_ms| time_ms as usize * CAPACITY * load_percent / 100;
+            let count_calls = |time_ms| time_ms as usize * capacity * load_percent / 100;
             for _ in count_calls(self.now_ms)..count_calls(self.now_ms + 1) {
                 self.timers.insert((self.now_ms, self.calls.len()));
                 self.calls.push(Call {
@@ -161,7 +169,7 @@ impl Model {
     }
 
     fn get_capacity(&self, resource: Bottleneck) -> usize {
-        if resource == self.bottleneck { CAPACITY } else { 20 * CAPACITY }
+        if resource == self.bottleneck { self.capacity } else { 20 * self.capacity }
     }
 
     fn run_ledger(&mut self) {
@@ -173,7 +181,8 @@ impl Model {
             self.ledger_queue.pop_front_if(|(_, batch)| batch.requests.len() <= self.ledger_credit)
         {
             self.ledger_credit -= batch.requests.len();
-            self.replies.push_back((self.now_ms + ROUND_TRIP_MS, signer_index, batch));
+            let reply_ms = self.now_ms.max(self.elected_ms) + self.round_trip_ms;
+            self.replies.push_back((reply_ms, signer_index, batch));
         }
         if self.ledger_queue.is_empty() {
             self.ledger_credit = 0;
@@ -273,6 +282,37 @@ fn latency_returns_to_normal_after_pause() {
             assert!(recovery_ms < limit_ms, "{case}: {recovery_ms} ms");
             assert!(calls().all(|call| call.latency_ms.is_some()), "{case}");
         }
+    }
+}
+
+/// Returns the slowest call of a failover in which the signers also take over a lost region's clients.
+/// Their load then rises from half of `load_percent` to all of it.
+fn measure_failover(load_percent: usize, election_ms: u64, round_trip_ms: u64) -> u64 {
+    const HEDGE_DELAY_MS: u64 = 140;
+    let mut model = Model::new(Bottleneck::Cores, OnTimeout::Cancel, usize::MAX);
+    model.capacity = 6 * SIGNER_COUNT;
+    // 80 teams, whose shares follow Zipf's law.
+    model.choose_team = |index| 81f64.powf((index as f64 * 0.618_034).fract()) as u8;
+    model.run_load(load_percent / 2, 1000);
+    (model.elected_ms, model.round_trip_ms) = (1000 + election_ms, round_trip_ms);
+    model.run_load(load_percent / 2, HEDGE_DELAY_MS);
+    // The lost region's clients repeat their calls of the last 200 ms.
+    model.run_load(load_percent * 6, 20);
+    model.run_load(load_percent, 2500);
+    let latencies_ms = model.list_calls(0..3000).map(|call| call.latency_ms.unwrap_or(u64::MAX));
+    latencies_ms.max().unwrap()
+}
+
+/// With the rate that a light load shows, the signer would hold requests back that it can sign in time.
+/// With turns for the requests behind the backlog, the largest team would wait for its whole drain.
+#[test]
+fn no_call_of_a_failover_waits_longer_than_its_oldest() {
+    for (election_ms, round_trip_ms, load_percent) in
+        [(250, 160, 40), (250, 160, 66), (280, 200, 72)]
+    {
+        let latency_ms = measure_failover(load_percent, election_ms, round_trip_ms);
+        let limit_ms = election_ms + round_trip_ms + 10;
+        assert!(latency_ms <= limit_ms, "{latency_ms} ms at {load_percent}%, above {limit_ms} ms");
     }
 }
 

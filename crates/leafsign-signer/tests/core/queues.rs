@@ -88,6 +88,29 @@ fn signs_the_single_requests_of_a_stall_oldest_first_and_others_in_turns() {
 }
 
 #[test]
+fn signs_the_oldest_request_of_a_stall_as_soon_as_its_leaf_hashes_arrive() {
+    let mut harness = Harness::start_with_capacity(8192);
+    harness.request(1, 0..512);
+    harness.take_batches().iter().for_each(|batch| harness.bind(batch));
+    harness.sign_all();
+    // Only the first of these requests has a leaf whose subtree is not cached.
+    [1000].into_iter().chain(0..400).for_each(|call_id| harness.request(1, call_id..call_id + 1));
+    harness.advance_ms(350);
+    harness.take_batches().iter().for_each(|batch| harness.bind(batch));
+    assert!(harness.sign_jobs.len() < 400, "the window has room");
+    harness.run_tree_work();
+    assert_eq!(harness.sign_jobs.last().map(SignJob::get_call_id), Some(CallId(1000)));
+}
+
+#[test]
+fn gives_a_batch_a_small_share_of_the_cores_beside_the_backlog_of_a_stall() {
+    let call_ids = sign_after_stall(350);
+    let newest_index = call_ids.iter().rposition(|call_id| *call_id >= 400).unwrap();
+    let batch_count = newest_index + 1 - 400;
+    assert!((10..=58).contains(&batch_count), "{batch_count} requests of the batch went first");
+}
+
+#[test]
 fn a_flooding_team_neither_locks_out_nor_precedes_another() {
     let mut harness = Harness::start_with_tree(20, None);
     harness.sign_once(1, 0);
