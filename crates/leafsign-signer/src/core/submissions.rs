@@ -65,6 +65,8 @@ pub(super) struct Submissions {
     mean_request_bytes: usize,
     /// Whether a caller has left a request in this queue, or in that of the cores, since the last check.
     pub has_abandoned_request: bool,
+    /// When the ledger was last found stalled.
+    stalled_at: Duration,
     pub held: HeldRequests,
     admin_queue: AdminQueue,
     /// Unanswered submissions by sequence number.
@@ -109,6 +111,7 @@ impl Submissions {
             has_light_request: false,
             mean_request_bytes: 0,
             has_abandoned_request: false,
+            stalled_at: Duration::ZERO,
             held: HeldRequests::default(),
             admin_queue: AdminQueue::default(),
             in_flight: BTreeMap::new(),
@@ -321,11 +324,13 @@ impl Core {
         if std::mem::take(&mut self.submissions.has_abandoned_request) {
             stage.record_excess(now);
         }
-        let is_stalled = stage.window.detect_stall(now);
-        if is_stalled {
+        let is_reopening = stage.window.detect_stall(now);
+        if is_reopening && stage.window.get_limit() == MIN_WINDOW_BYTES {
             self.signing.reset_saturated_rate();
+            self.submissions.stalled_at = now;
         }
-        if is_stalled
+        // Only a backlog at the ledger ends the reopening, but the stall's own backlog expires.
+        if is_reopening && now < self.submissions.stalled_at + LEDGER_TIMEOUT
             || self.replicas.get_home().is_none()
             || self.session.get_fencing_token().is_none()
         {

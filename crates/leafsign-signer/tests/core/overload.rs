@@ -335,6 +335,15 @@ fn goodput_stays_at_capacity_under_triple_load() {
     }
 }
 
+#[test]
+fn detects_an_overload_of_the_cores_long_after_a_stall_of_the_ledger() {
+    let mut model = Model::new(Bottleneck::Cores, OnTimeout::Cancel, 1);
+    model.pause_ms = 200..1100;
+    model.run_load(20, 6000);
+    model.run_load(300, 2500);
+    assert!(model.signers.iter().all(|signer| signer.core.is_overloaded()));
+}
+
 /// The light teams pass the busy one's requests, which must still be signed well before their timeout.
 #[test]
 fn busy_team_is_answered_in_time_while_light_teams_take_most_of_the_capacity() {
