@@ -195,6 +195,12 @@ pub(super) fn format_problem_expression() -> String {
          WHEN current_setting('synchronous_commit') = 'off' \
            THEN 'synchronous_commit is off, so a crash would undo writes; set it to on for the \
                  server, the database and the role' \
+         WHEN current_setting('full_page_writes') = 'off' \
+           THEN 'full_page_writes is off, so a power loss could corrupt written rows; set \
+                 full_page_writes = on' \
+         WHEN current_setting('data_sync_retry') = 'on' \
+           THEN 'data_sync_retry is on, so a failed fsync could undo writes; set \
+                 data_sync_retry = off, and restart the server' \
          WHEN (SELECT relpersistence != 'p' FROM pg_class WHERE oid = to_regclass('{TABLE}')) \
            THEN 'the table is unlogged, so a crash would empty it; run ALTER TABLE {TABLE} SET \
                  LOGGED' END"

@@ -99,7 +99,7 @@ async fn refuses_a_server_that_could_undo_a_write() {
         }
         (setting, _) => server.reload_setting(setting, if is_present { "off" } else { "on" }),
     };
-    for problem in ["fsync", "synchronous_commit", "unlogged"] {
+    for problem in ["fsync", "synchronous_commit", "full_page_writes", "unlogged"] {
         // The store's connection is from before the change.
         set_problem(problem, true);
         let error = store.write(HEAD, "unsafe".into(), Some(&head.version)).await.unwrap_err();
@@ -110,6 +110,11 @@ async fn refuses_a_server_that_could_undo_a_write() {
     }
     let session_url = format!("{url}&options=-c%20synchronous_commit%3Doff");
     assert_read_error(&open_store(&session_url), "synchronous_commit is off").await;
+
+    // Only a restart changes this setting.
+    server.run_sql("postgres", &["ALTER SYSTEM SET data_sync_retry = on"]);
+    server.restart();
+    assert_read_error(&open_store(&url), "data_sync_retry is on").await;
 
     std::fs::write(server.get_path("data/standby.signal"), "").unwrap();
     server.restart();
