@@ -125,6 +125,10 @@ pub enum Mutant {
     IgnoresGenerationOfSeal,
     /// G5: a restore goes on although a mark of a later generation may hide a lost one.
     IgnoresHiddenMarks,
+    /// R6: a restore also covers a mark at a position that the stores' history has jumped over.
+    IgnoresCommitGaps,
+    /// R7: the leader never reads the stores that its generation's recovery could not read.
+    IgnoresUnreadStores,
     /// The sectors of an existing key count as accepted before the records hold them.
     AcceptsSectorsBeforeWrite,
     /// A restore ignores the sectors that the records hold.

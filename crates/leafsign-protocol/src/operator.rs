@@ -256,6 +256,17 @@ pub struct RestoreRequest {
     /// Must name every replica that takes no part. The entries that only those hold are lost.
     pub abandoned_replicas: Appended<Vec<String>>,
     pub former_stores: Appended<FormerStoreUrls>,
+    /// The restore records those that its data and its stores lack as lost keys.
+    pub receipt_keys: Appended<Vec<ReceiptKey>>,
+}
+
+/// A key that the receipt of an earlier restore lists, with its IDs in the store records.
+#[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub struct ReceiptKey {
+    /// Empty if the data has a key with that name.
+    pub name: String,
+    pub ceiling_id: [u8; 7],
+    pub seed_id: [u8; 8],
 }
 
 /// The options of `recover --nothing-lost` that release 0.4.0 lacks.
@@ -326,6 +337,8 @@ pub struct RecoveryPlan {
     /// The epoch of the bootstrap, which identifies the cluster. Only a restore has it.
     pub origin: Appended<Option<Epoch>>,
     pub dropped: Appended<DroppedEntries>,
+    /// Identify the stores that a restore claims.
+    pub store_ids: Appended<std::collections::BTreeSet<u64>>,
 }
 
 /// The last entries of a log, which a restore drops because nothing shows their commit.

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use leafsign_protocol::{Epoch, LogPosition, Slot};
+use leafsign_protocol::{Epoch, LogPosition, Mark, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::state::{Decision, KeyIndex, LedgerState, Seal};
@@ -136,9 +136,13 @@ impl fmt::Display for SealCause {
 
 impl std::error::Error for SealCause {}
 
-/// Returns the keys that have bound a leaf.
-pub fn list_used_keys(state: &LedgerState) -> Vec<KeyIndex> {
-    let keys = state.list_keys().filter(|(_, key)| key.leaves.spent > 0);
+/// Returns the keys of which both the history of `lost_mark` and one on these stores can have used a leaf.
+///
+/// Those have bound a leaf in `state`, unless a restore has dropped entries from after the rollback.
+pub fn list_suspect_keys(state: &LedgerState, lost_mark: Mark) -> Vec<KeyIndex> {
+    let lacks_entries = state.header.supersedes(lost_mark.epoch())
+        && state.recovery.covered_position.is_none_or(|covered| lost_mark.position <= covered);
+    let keys = state.list_keys().filter(|(_, key)| lacks_entries || key.leaves.spent > 0);
     keys.map(|(key_index, _)| key_index).collect()
 }
 
@@ -147,13 +151,19 @@ pub fn create_seal_decision(
     seal: Seal,
     suspect_keys: Vec<KeyIndex>,
 ) -> Decision {
-    let mut description = format!("seal the ledger: {}", Loss::from(seal));
-    if !suspect_keys.is_empty() {
-        let names = suspect_keys.iter().map(|index| state.get_key(*index).identity.name.as_str());
-        description += &format!(
-            "; freeze keys [{}]: two histories may have used one of their leaves",
-            Vec::from_iter(names).join(", ")
-        );
-    }
+    let description = format!("seal the ledger: {}", Loss::from(seal))
+        + &describe_suspect_keys(state, &suspect_keys);
     Decision::Seal { seal, suspect_keys, description }
+}
+
+/// Returns the end of the audit record of a decision that freezes `suspect_keys`.
+pub fn describe_suspect_keys(state: &LedgerState, suspect_keys: &[KeyIndex]) -> String {
+    if suspect_keys.is_empty() {
+        return String::new();
+    }
+    let names = suspect_keys.iter().map(|index| state.get_key(*index).identity.name.as_str());
+    format!(
+        "; freeze keys [{}]: two histories may have used one of their leaves",
+        Vec::from_iter(names).join(", ")
+    )
 }

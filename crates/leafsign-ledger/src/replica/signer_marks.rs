@@ -9,7 +9,7 @@ use leafsign_protocol::signer::Readiness;
 use super::evidence::LocalHistory;
 use super::marks::MarkLookupResult;
 use crate::consensus::Log;
-use crate::state::Header;
+use crate::state::{Coverage, Header};
 
 /// The comparison of a heartbeat's mark with this replica's history.
 pub struct ComparedSignerMark {
@@ -21,16 +21,20 @@ pub struct ComparedSignerMark {
 }
 
 impl ComparedSignerMark {
-    /// `applied_mark` is that of `history.header`. `is_ignored` is whether `mark` counts for no other node.
+    /// `coverage` and `applied_mark` are those of `history.header`. `is_ignored` is whether `mark` counts
+    /// for no other node.
     pub fn new(
         history: LocalHistory<'_>,
+        coverage: &Coverage,
         applied_mark: Option<Mark>,
         mark: Option<Mark>,
         is_ignored: bool,
     ) -> Self {
         let LocalHistory { marks, raft, header } = history;
         let result = match mark {
-            Some(mark) if !header.supersedes(mark.epoch()) => marks.classify(raft.get_log(), &mark),
+            Some(mark) if !coverage.is_obsolete(header, mark) => {
+                marks.classify(raft.get_log(), &mark)
+            }
             _ => MarkLookupResult::Contained,
         };
         let may_lag = !raft.is_leader() && mark > applied_mark;
@@ -68,16 +72,18 @@ impl ComparedSignerMark {
     }
 }
 
-/// Returns whether the history up to `applied_mark` contradicts the `mark` of a submission.
+/// Returns whether the history up to `applied_mark` contradicts the `mark` of a submission, whose reply
+/// would replace that mark.
 pub fn contradicts_mark(
     log: &Log,
-    header: &Header,
+    (header, coverage): (&Header, &Coverage),
     applied_mark: Option<Mark>,
     mark: Mark,
 ) -> bool {
-    Some(mark) <= applied_mark
-        && log.contains(&mark) == Some(false)
-        && !header.supersedes(mark.epoch())
+    match header.supersedes(mark.epoch()) && !coverage.is_kept(mark.position) {
+        true => !coverage.is_obsolete(header, mark) && log.contains(&mark) != Some(true),
+        false => Some(mark) <= applied_mark && log.contains(&mark) == Some(false),
+    }
 }
 
 #[cfg(test)]
@@ -85,13 +91,29 @@ mod tests {
     use super::*;
     use crate::replica::fixtures::*;
     use crate::replica::marks::Marks;
+    use crate::reservations::CommitGap;
 
     /// The follower has applied the entries up to index 4, and compacted those up to index 2.
     fn compare_mark(header: &Header, mark: Mark, is_ignored: bool) -> ComparedSignerMark {
+        compare_with_coverage(header, &Coverage::default(), mark, is_ignored)
+    }
+
+    fn compare_with_coverage(
+        header: &Header,
+        coverage: &Coverage,
+        mark: Mark,
+        is_ignored: bool,
+    ) -> ComparedSignerMark {
         let mut raft = create_raft(create_log(5));
         raft.compact_log(3, 0);
         let history = LocalHistory { marks: &mut Marks::default(), raft: &raft, header };
-        ComparedSignerMark::new(history, Some(create_logged_mark(4)), Some(mark), is_ignored)
+        ComparedSignerMark::new(
+            history,
+            coverage,
+            Some(create_logged_mark(4)),
+            Some(mark),
+            is_ignored,
+        )
     }
 
     fn create_forked_mark(index: u64) -> Mark {
@@ -130,15 +152,31 @@ mod tests {
         assert!(compared.may_replace() && compared.may_be_witness());
     }
 
+    /// A follower's reply can reach the signer before its heartbeat reaches the leader.
+    #[test]
+    fn keeps_a_mark_that_the_restore_has_not_covered() {
+        let header = Header { last_restore: Some(create_epoch(2)), ..create_header() };
+        let (mark, covered_position) = (create_forked_mark(3), create_logged_mark(2).position);
+        let mut with_gap = Coverage::default();
+        with_gap.commit_gaps.add_gaps([CommitGap::from_restore(covered_position, create_epoch(2))]);
+        let with_position =
+            Coverage { covered_position: Some(covered_position), ..Default::default() };
+        for coverage in [with_gap, with_position] {
+            assert!(!compare_with_coverage(&header, &coverage, mark, false).may_replace());
+            assert!(contradicts_mark(&create_log(5), (&header, &coverage), None, mark));
+        }
+    }
+
     #[test]
     fn only_the_applied_entries_of_a_current_epoch_contradict_a_submission() {
         let (log, header, applied) = (create_log(5), create_header(), Some(create_logged_mark(3)));
+        let coverage = Coverage::default();
         let marks = [create_forked_mark(2), create_logged_mark(2), create_forked_mark(4)];
         assert_eq!(
-            marks.map(|mark| contradicts_mark(&log, &header, applied, mark)),
+            marks.map(|mark| contradicts_mark(&log, (&header, &coverage), applied, mark)),
             [true, false, false]
         );
         let restored = Header { last_restore: Some(create_epoch(2)), ..header };
-        assert!(!contradicts_mark(&log, &restored, applied, marks[0]));
+        assert!(!contradicts_mark(&log, (&restored, &coverage), applied, marks[0]));
     }
 }

@@ -139,7 +139,8 @@ impl Replica {
     ) {
         // A draining replica still accepts what its signers sent before they heard of it.
         let is_mark_missing = mark.is_some_and(|mark| {
-            contradicts_mark(self.raft.get_log(), &self.summary.header, self.summary.mark, mark)
+            let history = (&self.summary.header, &self.summary.coverage);
+            contradicts_mark(self.raft.get_log(), history, self.summary.mark, mark)
         });
         let is_accepted = self.is_serving() && self.proposals.has_room() && !is_mark_missing;
         let shortcut = shortcut.filter(|_| matches!(command, SignerCommand::Sign { .. }));
@@ -209,8 +210,9 @@ impl Replica {
             checked.unauthenticated_mark.is_some() && !self.trusts_unauthenticated_marks();
         let history =
             LocalHistory { marks: &mut self.marks, raft: &self.raft, header: &self.summary.header };
+        let (coverage, applied_mark) = (&self.summary.coverage, self.summary.mark);
         let compared =
-            ComparedSignerMark::new(history, self.summary.mark, evidence.mark, is_ignored);
+            ComparedSignerMark::new(history, coverage, applied_mark, evidence.mark, is_ignored);
         let readiness = compared.restrict_readiness(self.get_readiness());
         let (is_ready, session_id) = (readiness == Readiness::Ready, evidence.session_id);
         let mut unneeded_jobs = jobs.clone();

@@ -20,7 +20,8 @@ pub enum WitnessResponse {
     /// It has received no frame.
     Missing,
     Nonce(u64),
-    /// A peer of wire version 5 echoes only the counter of a status report.
+    /// A peer of wire version 5 echoes only the counter of a status report. A resumed snapshot repeats its
+    /// counters, so that too shows only that the peer ran after this process started.
     Counter(u64),
     /// A signer of wire version 5 echoes nothing. Its connection's handshake shows only that it ran
     /// after this process started.
@@ -50,7 +51,9 @@ impl WitnessChallenge {
         match response {
             WitnessResponse::Missing => false,
             WitnessResponse::Nonce(nonce) => nonce == self.nonce,
-            WitnessResponse::Counter(counter) => counter >= self.first_counter,
+            WitnessResponse::Counter(counter) => {
+                !self.follows_clock_gap && counter >= self.first_counter
+            }
             WitnessResponse::Connection => !self.follows_clock_gap,
         }
     }
@@ -75,6 +78,7 @@ mod tests {
         let second = WitnessChallenge::for_clock_gap(Now { wall_time_ms: 70_000, ..now }, 20);
         assert!(!queued.iter().any(|response| second.accepts_response(*response)));
         assert!(second.accepts_response(Nonce(second.get_nonce())));
-        assert!(second.accepts_response(Counter(20)));
+        // The peer's snapshot is later than this replica's, so its queued report echoes a lost report.
+        assert!(!second.accepts_response(Counter(20)));
     }
 }

@@ -16,6 +16,7 @@
 //! | [`StorePlacement`], [`StoreChange`] | which stores a ledger uses; its steps to others |
 
 mod ceiling_id;
+mod commit_gaps;
 mod content;
 mod enrolment;
 mod envelope;
@@ -47,6 +48,7 @@ mod write_guard;
 pub use leafsign_store::ObjectName;
 
 pub use self::ceiling_id::{CeilingId, SeedId};
+pub use self::commit_gaps::{CommitGap, CommitGaps, RecordedGaps};
 pub use self::enrolment::{Enrolment, EnrolmentError};
 pub use self::head::Head;
 pub use self::head_mover::{HeadMover, MoveContext};

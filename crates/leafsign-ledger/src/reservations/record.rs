@@ -14,6 +14,7 @@ use leafsign_protocol::{Appended, Ballot, Epoch, Mark, ReplicaSet, SlotSet, deco
 use serde::{Deserialize, Serialize};
 
 use super::ceiling_id::CeilingId;
+use super::commit_gaps::RecordedGaps;
 use super::envelope::{
     FormatError, TAG_BYTES, append_tag, split_version, start_object, verify_tag,
 };
@@ -85,6 +86,9 @@ pub struct StoreRecord {
     /// it. Only format 3 has it, and only unless it is 0, so other records keep the bytes of release 0.5.0.
     #[serde(skip)]
     pub abandoned_generation: u8,
+    /// Only format 3 has them, and only unless they are empty. Release 0.5.0 ignores and drops them.
+    #[serde(skip)]
+    pub gaps: RecordedGaps,
 }
 
 /// No write lowers a record's format.
@@ -287,7 +291,9 @@ impl StoreRecord {
                 ))
             }
         });
-        if has_abandonment {
+        if self.format == RecordFormat::V3 && self.gaps != RecordedGaps::default() {
+            bytes.extend_from_slice(&encode(&(self.abandoned_generation, &self.gaps)));
+        } else if has_abandonment {
             bytes.extend_from_slice(&encode(&self.abandoned_generation));
         }
         append_tag(&mut bytes, key);
@@ -311,7 +317,8 @@ impl StoreRecord {
             (1, fields) => Ok(old_formats::decode_format_1(decode(fields)?, find_body()?)?),
             (2, fields) => Ok(old_formats::decode_format_2(decode(fields)?, find_body()?)?),
             (3 | ABANDONMENT_FORMAT, fields) => {
-                let (first_fields, Appended(abandoned_generation)) = decode(find_body()?)?;
+                let (first_fields, Appended(abandoned_generation), Appended(gaps)) =
+                    decode(find_body()?)?;
                 let (keys, nonce, membership, resumed_epoch, head_urls, lost_mark, replicas_epoch) =
                     first_fields;
                 let record = Self {
@@ -322,6 +329,7 @@ impl StoreRecord {
                     lost_mark,
                     replicas_epoch,
                     abandoned_generation,
+                    gaps,
                     ..decode(fields)?
                 };
                 Ok(record.with_membership(&membership))

@@ -127,6 +127,7 @@ impl RecordWrite {
                 record.lost_mark = record.lost_mark.max(stored.lost_mark);
                 record.abandoned_generation =
                     record.abandoned_generation.max(stored.abandoned_generation);
+                record.gaps = record.gaps.merge_as_leader(&stored.gaps, record.owner);
                 record.keep_later_replicas(stored);
                 record.merge_key_chunks(&stored.keys);
             }
@@ -172,6 +173,7 @@ impl RecordWrite {
             successor_urls: value.successor_urls.clone(),
             lost_mark: stored.lost_mark.max(value.lost_mark),
             abandoned_generation: stored.abandoned_generation.max(value.abandoned_generation),
+            gaps: value.gaps.merge_as_leader(&stored.gaps, value.owner),
             ..StoreRecord::clone(stored)
         };
         let mut record = record.with_membership(membership);

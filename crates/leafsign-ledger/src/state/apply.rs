@@ -36,6 +36,7 @@ impl LedgerState {
         let history_hash = entry.mark.hash.first_chunk().copied();
         let is_anchored = self.has_anchors();
         records.set_history_hash(history_hash.filter(|_| is_anchored));
+        self.record_position_jump(position);
         self.history.append_mark(entry.mark, records)?;
         self.header.clock.index = position.index;
         if let Some(members) = &entry.members {
@@ -296,10 +297,7 @@ impl LedgerState {
             }
             Decision::Seal { seal, suspect_keys, description } => {
                 self.header.seal = Some(seal);
-                for key_index in suspect_keys {
-                    let key = self.get_key_mut(key_index)?;
-                    (key.is_frozen, key.is_reuse_suspected) = (true, true);
-                }
+                self.suspect_keys(suspect_keys)?;
                 self.record_action("ledger".into(), description, records)?;
             }
             Decision::RaiseVersion { cluster_version } => {
@@ -361,6 +359,13 @@ impl LedgerState {
             }
             Decision::AbandonGeneration(generation) => self.header.abandon_generation(generation),
             Decision::SetAbsentSeedIds(seed_ids) => self.recovery.absent_seed_ids = seed_ids.into(),
+            Decision::SetCommitGaps(gaps) => self.recovery.commit_gaps = gaps,
+            Decision::SetUnreadStores(stores) => self.recovery.unread_stores = stores.into(),
+            Decision::SuspectKeys { lost_mark, suspect_keys, description } => {
+                self.suspect_keys(suspect_keys)?;
+                self.recovery.lost_mark = self.recovery.lost_mark.max(Some(lost_mark));
+                self.record_action("ledger".into(), description, records)?;
+            }
             Decision::SetCoveredPosition(position) => {
                 self.recovery.covered_position = position;
             }

@@ -200,6 +200,16 @@ pub enum Decision {
     AbandonGeneration(u8),
     /// Sets [`super::RecoveryState::absent_seed_ids`]. Since cluster version 6.
     SetAbsentSeedIds(BTreeMap<super::CeilingId, SeedId>),
+    /// Follows a restore's [`Self::StartEpoch`]. Since cluster version 6.
+    SetCommitGaps(crate::reservations::CommitGaps),
+    /// Since cluster version 6, like `SuspectKeys`.
+    SetUnreadStores(Box<super::UnreadStores>),
+    /// Freezes `suspect_keys` like a seal, for a `lost_mark` of an earlier generation. The ledger goes on.
+    SuspectKeys {
+        lost_mark: Mark,
+        suspect_keys: Vec<KeyIndex>,
+        description: String,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
@@ -588,6 +598,7 @@ impl Decision {
             Self::ReleaseLeafHashes(_) | Self::ArchiveLeafHashes(_) => 5,
             Self::SetSectors(_) | Self::SetReplicaChanges { .. } => 5,
             Self::AbandonGeneration(_) | Self::SetAbsentSeedIds(_) => 6,
+            Self::SetCommitGaps(_) | Self::SetUnreadStores(_) | Self::SuspectKeys { .. } => 6,
         }
     }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use leafsign_protocol::audit::RestoreBoundary;
-use leafsign_protocol::{Epoch, KeyId, LogPosition, TokenHash, is_mutant};
+use leafsign_protocol::{Epoch, KeyId, TokenHash, is_mutant};
 
 use super::check::{ApplyError, CheckFailure, ensure};
 use super::decision::{EpochCause, EpochStart, KeyIndex, Restore, Suspension};
@@ -25,17 +25,6 @@ impl Header {
 }
 
 impl LedgerState {
-    /// Returns whether this history has skipped every leaf that another one had used by `position` (R1).
-    ///
-    /// An earlier generation has other leaves. In this one, the ceilings that the latest restore read
-    /// cover the positions up to the highest head that it claimed, or without one its whole past.
-    pub fn is_covered(&self, position: LogPosition) -> bool {
-        let (epoch, covered_position) = (position.term.epoch, self.recovery.covered_position);
-        epoch.get_generation() < self.get_generation()
-            || (Some(epoch) < self.header.last_restore
-                && covered_position.is_none_or(|covered| position <= covered))
-    }
-
     pub(super) fn start_epoch(
         &mut self,
         start: EpochStart,

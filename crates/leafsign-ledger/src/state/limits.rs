@@ -32,6 +32,7 @@ impl Decision {
             Self::SkipLeaves { description, .. }
             | Self::SkipTree { description, .. }
             | Self::AcceptLostRecords { description, .. }
+            | Self::SuspectKeys { description, .. }
             | Self::Seal { description, .. } => Some(description),
             _ => None,
         }

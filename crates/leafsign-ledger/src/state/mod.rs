@@ -19,6 +19,7 @@ mod chunked_vec;
 mod contexts;
 mod controls;
 mod counter_checksum;
+mod coverage;
 mod decision;
 mod demand;
 mod effects;
@@ -53,6 +54,7 @@ mod teams;
 pub mod tests;
 mod tokens;
 mod tree_blocks;
+mod unread_stores;
 pub mod version_4_recovery;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -77,6 +79,7 @@ pub use self::chunked_vec::ChunkedVec;
 pub use self::contexts::{Context, OpenContexts};
 pub use self::controls::Controls;
 pub use self::counter_checksum::CounterTerms;
+pub use self::coverage::Coverage;
 pub use self::decision::access::{
     ApprovalRequest, CachedLogin, ControlEvent, Quorum, Subject, TokenCreation, TokenProfile,
 };
@@ -109,6 +112,7 @@ pub use self::slice::{SliceLayout, TreeSlice};
 pub use self::teams::{ADMIN_TEAM_ID, Team, Teams};
 pub use self::tokens::{LOGIN_LIFETIME_MS, LoginTicket, Token, TokenKind, Tokens};
 pub use self::tree_blocks::{TreeBlock, TreeBlocks, TreeLocation};
+pub use self::unread_stores::UnreadStores;
 use self::version_4_recovery::{Receipt, Version4Recovery};
 use crate::ReplicaError;
 use crate::consensus::{Log, Members};
@@ -222,6 +226,12 @@ pub struct RecoveryState {
     pub restore_boundaries: Arc<Vec<leafsign_protocol::audit::RestoreBoundary>>,
     /// The seeds of the keys in [`LedgerState::absent_ceilings`], for the records of a new generation (G4).
     pub absent_seed_ids: Arc<BTreeMap<CeilingId, crate::reservations::SeedId>>,
+    /// Where the stores of this generation have held no commit (R6). In a speculative state, the entry
+    /// that ends a gap may be uncommitted.
+    pub commit_gaps: crate::reservations::CommitGaps,
+    /// The last entry that each restore from cluster version 6 on has kept.
+    pub kept_positions: Arc<Vec<LogPosition>>,
+    pub unread_stores: Arc<UnreadStores>,
     #[serde(skip)]
     pub version_4: Version4Recovery,
 }

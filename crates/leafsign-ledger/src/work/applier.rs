@@ -252,6 +252,7 @@ impl Applier {
             install_count: self.install_count,
             mark: self.state.history.get_mark(),
             header: self.state.header,
+            coverage: self.state.get_coverage(),
             call_time_ms: self.state.get_call_time_ms(),
             last_refusal_index: self.state.last_refusal_index,
             archive_len: self.archive_len,

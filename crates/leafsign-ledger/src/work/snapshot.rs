@@ -19,6 +19,7 @@ pub struct AppliedSummary {
     pub install_count: u64,
     pub mark: Option<Mark>,
     pub header: Header,
+    pub coverage: crate::state::Coverage,
     /// The start time for a new call (I11).
     pub call_time_ms: u64,
     /// See [`crate::state::LedgerState::last_refusal_index`].

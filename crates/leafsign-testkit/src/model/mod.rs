@@ -16,6 +16,7 @@
 //!   of release 0.4.0.
 //! - [`store_changes`]: The same while the stores change by joint majorities.
 //! - [`generations`]: A recovery without the stores reuses no leaf, whatever the old cluster does.
+//! - [`commit_gaps`]: No later restore hides a lost mark, and no gap seals an intact ledger.
 //! - [`migration`]: No old release answers an entry that the migrated log lacks.
 //! - [`liveness`]: After a crash of every process, an intact majority resumes without a restore.
 //! - [`leases`]: The promises hold for any decision of the leader, and for cloned signers.
@@ -28,6 +29,7 @@
 //! - [`skip_cost`]: A restore skips a bounded number of leaves.
 
 pub mod cold_start;
+pub mod commit_gaps;
 pub mod generations;
 pub mod head_transfer;
 pub mod head_writes;

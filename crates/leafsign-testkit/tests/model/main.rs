@@ -3,6 +3,7 @@
 //! `-- --ignored` runs the larger bounds, and `-- --nocapture` prints state counts and traces.
 
 mod cold_start;
+mod commit_gaps;
 mod generations;
 mod head_transfer;
 mod head_writes;

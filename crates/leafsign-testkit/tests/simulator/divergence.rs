@@ -284,29 +284,49 @@ fn trusts_the_stores_with_a_backup_from_after_the_recovery_from_a_seal() {
     assert_eq!(list_suspect_names(&statuses)[..2], [MAIN_KEY, IDLE_KEY]);
 }
 
-/// The sealed stores return after the generation has started, and must then make the keys suspect.
+/// Returns the keys after the sealed stores have returned to a generation that started without them.
+fn return_sealed_stores(world: &mut World, prepare_return: Scenario) -> Outcome<Vec<KeyStatus>> {
+    diverge_after_backup(world)?;
+    wait_for_seal(world)?;
+    isolate(world, (0..3).map(NodeId::Store).collect(), 120_000);
+    world.configure_stores(2);
+    replace_all_disks(world, UNSEALED_BACKUP)?;
+    assert_eq!(recover_and_list_suspects(world)?, [""; 0]);
+    assert!(try_sign_with_key_within(world, MAIN_KEY, 1000)?, "generation 1 does not sign");
+    prepare_return(world)?;
+    world.end_faults();
+    crate::seals::assert_no_seal(world, 15_000)?;
+    list_key_statuses(world)
+}
+
 #[test]
-#[should_panic(expected = "known issue: a generation forgets the seal in its unreachable stores")]
-fn known_issue_suspects_the_keys_once_the_sealed_stores_return() {
+fn suspects_the_keys_once_the_sealed_stores_return() {
+    for mutant in [Some(Mutant::IgnoresUnreadStores), None] {
+        ACTIVE_MUTANT.set(mutant);
+        let statuses = run_to_result(|world| {
+            let statuses = return_sealed_stores(world, |_| Ok(()))?;
+            replace_disks(world, 0, UNSEALED_BACKUP)?;
+            assert_refused(restore_on_intact_stores(world)?, "--generation");
+            Ok(statuses)
+        });
+        let expected = if mutant.is_none() { &[MAIN_KEY, IDLE_KEY, UNUSED_KEY][..] } else { &[] };
+        assert_eq!(list_suspect_names(&statuses), expected, "{mutant:?}");
+    }
+}
+
+#[test]
+fn reads_the_sealed_stores_after_a_restore_and_suspects_no_later_key() {
     let statuses = run_to_result(|world| {
-        diverge_after_backup(world)?;
-        wait_for_seal(world)?;
-        isolate(world, (0..3).map(NodeId::Store).collect(), 120_000);
-        world.configure_stores(2);
-        replace_all_disks(world, UNSEALED_BACKUP)?;
-        assert_eq!(recover_and_list_suspects(world)?, [""; 0]);
-        world.end_faults();
-        assert!(try_sign_with_key_within(world, MAIN_KEY, 1000)?, "generation 1 does not sign");
-        crate::seals::assert_no_seal(world, 15_000)?;
-        let statuses = list_key_statuses(world)?;
-        replace_disks(world, 0, UNSEALED_BACKUP)?;
-        assert_refused(restore_on_intact_stores(world)?, "--generation");
-        Ok(statuses)
+        let statuses = return_sealed_stores(world, |world| {
+            replace_all_disks(world, UNSEALED_BACKUP)?;
+            restore_on_intact_stores(world)?.expect("the stores of generation 1 are intact");
+            world.run_for(UNSEAL_NOTICE_MS)?;
+            create_key(world, "later", "h10w2/h5w2")?;
+            restart_replicas(world, 1)
+        })?;
+        sign(world, "later").map(|()| statuses)
     });
-    assert!(
-        list_suspect_names(&statuses).contains(&MAIN_KEY),
-        "known issue: a generation forgets the seal in its unreachable stores"
-    );
+    assert_eq!(list_suspect_names(&statuses), [MAIN_KEY, IDLE_KEY, UNUSED_KEY]);
 }
 
 fn count_suspect_seals(world: &World) -> u64 {
@@ -390,9 +410,10 @@ fn restore_with_intact_stores(
     world.recover_restored(RestoreRequest { stores: StoresAssertion::Intact, ..Default::default() })
 }
 
-/// The stores' history has passed the lost one's positions, and their ceilings too.
+/// The stores' history has passed the lost one's positions and ceilings, but the data or `WITNESS` has a
+/// mark in the gap of its first election.
 #[test]
-fn shows_limit_of_a_restore_on_stores_that_went_back_unnoticed() {
+fn refuses_a_restore_with_a_mark_that_the_stores_have_jumped_over() {
     for (backup, has_election, absence_ms) in [
         (LOST_BACKUP, false, 600_000),
         (LOST_BACKUP, true, 600_000),
@@ -406,9 +427,9 @@ fn shows_limit_of_a_restore_on_stores_that_went_back_unnoticed() {
             world.run_for(snapshot_ms + LOST_HISTORY_MS + 14_000 - world.now_ms)?;
             world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup });
             world.run_for(2000)?;
-            restore_with_intact_stores(world, backup)?.expect("positions do not show the rollback");
-            world.run_for(UNSEAL_NOTICE_MS)?;
-            keep_signing(world, 1000)
+            assert_refused(restore_with_intact_stores(world, backup)?, "were rolled back");
+            assert_eq!(recover_and_list_suspects(world)?, [MAIN_KEY, IDLE_KEY, UNUSED_KEY]);
+            Ok(())
         });
     }
 }
@@ -425,10 +446,9 @@ fn is_sealed_after_restore(prepare_stores: Scenario) -> bool {
     })
 }
 
-/// An election or a restore has jumped over the lost mark, and could note that in the records.
+/// An election or a restore has jumped over the lost mark, and has noted that in the records.
 #[test]
-#[should_panic(expected = "known issue: a later restore hides a rollback")]
-fn known_issue_seals_for_a_mark_that_a_restore_or_an_election_has_jumped_over() {
+fn seals_for_a_mark_that_a_restore_or_an_election_has_jumped_over() {
     let scenarios: [Scenario; 6] = [
         recover_nothing_lost,
         restore_shared_backup,
@@ -448,7 +468,26 @@ fn known_issue_seals_for_a_mark_that_a_restore_or_an_election_has_jumped_over() 
         },
     ];
     let results = scenarios.map(is_sealed_after_restore);
-    assert_eq!(results, [true; 6], "known issue: a later restore hides a rollback");
+    assert_eq!(results, [true; 6]);
+    ACTIVE_MUTANT.set(Some(Mutant::IgnoresCommitGaps));
+    let is_sealed = is_sealed_after_restore(restore_shared_backup);
+    ACTIVE_MUTANT.set(None);
+    assert!(!is_sealed, "the second restore covers the mark without its gap");
+}
+
+/// The second restore has dropped the only entries that show a signature of `MAIN_KEY` after the rollback.
+#[test]
+fn suspects_a_key_that_only_dropped_histories_have_used() {
+    let suspect_names = run_to_result(|world| {
+        let snapshot_ms = roll_back(world, false, 40_000)?;
+        recover_nothing_lost(world)?;
+        sign(world, MAIN_KEY)?;
+        restore_shared_backup(world)?;
+        world.run_for(snapshot_ms + LOST_HISTORY_MS + 45_000 - world.now_ms)?;
+        wait_for_seal(world)?;
+        recover_and_list_suspects(world)
+    });
+    assert_eq!(suspect_names, [MAIN_KEY, IDLE_KEY, UNUSED_KEY]);
 }
 
 /// The election that jumped over the lost mark has reached no record, and no disk has it any more. The
@@ -517,8 +556,11 @@ fn freezes_keys_when_only_a_replica_proves_the_lost_history() {
 }
 
 /// Continues one snapshot twice, and `WITNESS` sees only the first history. The second one is longer,
-/// and a restore keeps neither. Returns whether `WITNESS` then seals the ledger.
-fn is_sealed_after_two_histories([start_first, start_second]: [Scenario; 2]) -> bool {
+/// and a restore keeps it only if `keeps_second`. Returns whether `WITNESS` then seals the ledger.
+fn is_sealed_after_two_histories(
+    [start_first, start_second]: [Scenario; 2],
+    keeps_second: bool,
+) -> bool {
     run_to_result(|world| {
         world.inject_fault(Fault::TakeSnapshot);
         kill(world, vec![WITNESS], 500);
@@ -527,7 +569,12 @@ fn is_sealed_after_two_histories([start_first, start_second]: [Scenario; 2]) -> 
         kill(world, vec![WITNESS], 30_000);
         start_second(world)?;
         append_entries(world, 40)?;
-        restore_with_intact_stores(world, 0)?.expect("nothing shows the rollback");
+        if keeps_second {
+            take_backup(world)?;
+            append_entries(world, 5)?;
+        }
+        restore_with_intact_stores(world, keeps_second.into())?
+            .expect("nothing shows the rollback");
         world.run_for(25_000)?;
         Ok(world.find_seal().is_some())
     })
@@ -565,19 +612,23 @@ fn revert_memory_with_clock_gap(world: &mut World) -> Outcome {
 
 /// The second history begins with a later term than the first one has had.
 #[test]
-#[should_panic(expected = "known issue: a later restore hides a rollback")]
-fn known_issue_seals_for_a_mark_in_a_term_that_the_stores_have_skipped() {
+fn seals_for_a_mark_in_a_term_that_the_stores_have_skipped() {
     // The first revert follows the snapshot too soon for a clock gap.
     let scenarios: [[Scenario; 2]; 2] =
         [[restore_disks; 2], [|world| revert_memory(world, 0), revert_memory_with_clock_gap]];
-    let results = scenarios.map(is_sealed_after_two_histories);
-    assert_eq!(results, [true; 2], "known issue: a later restore hides a rollback");
+    let results = scenarios.map(|it| is_sealed_after_two_histories(it, false));
+    assert_eq!(results, [true; 2]);
 }
 
 /// Both histories stay in the snapshot's term, so the second one has an entry at the lost mark's position.
 #[test]
 fn shows_limit_of_a_lost_mark_whose_position_the_stores_passed() {
-    assert!(!is_sealed_after_two_histories([|world| revert_memory(world, 60_000); 2]));
+    assert!(!is_sealed_after_two_histories([|world| revert_memory(world, 60_000); 2], false));
+}
+
+#[test]
+fn seals_for_a_mark_at_whose_position_the_restored_data_has_another_entry() {
+    assert!(is_sealed_after_two_histories([|world| revert_memory(world, 60_000); 2], true));
 }
 
 /// `WITNESS` has a mark after `SHARED_BACKUP`, and is down for `absence_ms`, during `scenario` and a

@@ -96,10 +96,8 @@ for height in [5, 10]:
         public.write(bytes([0, 0, 0, 1]) + key.publicKey().serialize())
 '"#;
 
-/// A receipt has the keys' names, but not their identifiers.
 #[test]
-#[should_panic(expected = "known issue: the seed of a key that a receipt lists is imported again")]
-fn known_issue_refuses_the_seed_of_a_key_that_only_a_receipt_lists() {
+fn refuses_the_seed_of_a_key_that_only_a_receipt_lists() {
     let directory = tempfile::tempdir().unwrap();
     let recorded = RecordedCluster::start_with_directories(directory.path());
     let lose_stores = || {
@@ -123,10 +121,9 @@ fn known_issue_refuses_the_seed_of_a_key_that_only_a_receipt_lists() {
     recorded.restore_all_nodes("old");
     assert!(start_generation(2).contains("Key h5 can never sign again"));
     recorded.fixture.cluster.wait_until_ready();
-    let output = recorded.run_shell(&format!("{} 2>&1 || true", format_import(10)));
-    let is_refused = output.contains("can be imported only once");
-    assert!(is_refused || output.contains("starts at leaf"), "{output}");
-    assert!(is_refused, "known issue: the seed of a key that a receipt lists is imported again");
+    for height in [10, 5] {
+        recorded.assert_failure(&format_import(height), "can be imported only once");
+    }
 }
 
 #[test]

@@ -354,6 +354,11 @@ impl CeilingManager {
             format: RecordFormat::from_cluster_version(summary.header.cluster_version),
             lost_mark: state.recovery.lost_mark,
             abandoned_generation: header.abandoned_generation,
+            // Records that hold a joint membership stay accepted after a restart. The next step adds the gap.
+            gaps: match placement.change {
+                Some(StoreChange::Joint { .. }) => Default::default(),
+                _ => summary.coverage.commit_gaps.clone().into(),
+            },
             ..self.record.clone()
         };
         let next_sequence = context.stores.get_objects().get_next_sequence();

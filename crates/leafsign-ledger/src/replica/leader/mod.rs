@@ -47,6 +47,7 @@ mod store_commands;
 mod tests;
 mod tokens;
 mod trees;
+mod unread_stores;
 mod uploads;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -152,6 +153,7 @@ pub struct Leader {
     key_identifiers: KeyIdentifiers,
     checkpoints: CheckpointSchedule,
     sealing: Sealing,
+    unread_stores: unread_stores::UnreadStoreReader,
     seed_rotation: SeedRotation,
 }
 
@@ -221,6 +223,7 @@ impl Leader {
             key_identifiers: KeyIdentifiers::default(),
             checkpoints: CheckpointSchedule::new(now.monotonic),
             sealing: Sealing::default(),
+            unread_stores: Default::default(),
             seed_rotation: SeedRotation::new(context.config.key_encryption_key.clone()),
             is_ledger_full: false,
             unlogged_refusals: Vec::new(),

@@ -81,6 +81,7 @@ impl Leader {
             return;
         }
         let (entry, commands) = (&mut self.entry, &mut self.store_commands);
+        self.unread_stores.read_stores(entry, context.stores.get_objects());
         commands.fence_former_stores(entry, context);
         commands.advance_records(entry, &mut self.ceilings, &mut self.certification, context);
         if summary.placement == entry.get_state().stores.placement {

@@ -6,9 +6,11 @@
 
 use std::time::Duration;
 
+use leafsign_protocol::is_mutant;
+
 use super::Context;
 use super::entry::EntryBuilder;
-use crate::replica::seal_cause::{Loss, create_seal_decision, list_used_keys};
+use crate::replica::seal_cause::{Loss, create_seal_decision, list_suspect_keys};
 use crate::reservations::SealWrite;
 use crate::state::{Decision, LedgerState, Seal};
 
@@ -54,6 +56,7 @@ impl Sealing {
     pub fn resume_recorded_seal(&mut self, state: &LedgerState, context: &mut Context<'_>) {
         let records = context.stores.get_objects().list_records();
         let records = records.filter(|record| Some(record.origin) == state.header.origin);
+        let records = records.filter(|_| !is_mutant!(IgnoresRecordedSeal));
         let mut marks = records.filter_map(|it| it.find_lost_mark(state.header.stores_lost_epoch));
         if let Some(mark) = marks.find(|it| it.epoch().get_generation() == state.get_generation()) {
             self.suspect_rollback(state, Seal::MissingMark(mark));
@@ -95,7 +98,7 @@ impl Sealing {
             }
             let (origin, epoch) = (state.header.origin, state.header.epoch);
             context.stores.start_seal_write(SealWrite { lost_mark, origin, epoch });
-            suspect_keys.extend(list_used_keys(state));
+            suspect_keys.extend(list_suspect_keys(state, lost_mark));
         }
         let suspect_key_count = suspect_keys.len();
         tracing::error!(suspect_key_count, "seal the ledger: {}", Loss::from(seal));

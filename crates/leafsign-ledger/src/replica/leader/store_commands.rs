@@ -94,8 +94,10 @@ impl StoreCommands {
 
     /// Removes the store at `url` from the former ones, on the operator's assertion.
     pub fn declare_store_destroyed(&mut self, entry: &mut EntryBuilder, origin: Origin, url: &str) {
-        let (stores, store_id) = (&entry.get_state().stores, compute_store_id(url));
-        if !compute_store_ids(&stores.commands.unretired_urls).contains(&store_id) {
+        let store_id = compute_store_id(url);
+        let was_unread = super::unread_stores::remove_unread_store(entry, store_id);
+        let unretired_urls = &entry.get_state().stores.commands.unretired_urls;
+        if !was_unread && !compute_store_ids(unretired_urls).contains(&store_id) {
             let cause = "it is not among the former stores that `leafsign cluster status` lists";
             return refuse_command(entry, origin, cause);
         }

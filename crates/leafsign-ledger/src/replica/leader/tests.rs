@@ -58,6 +58,7 @@ impl Harness {
             install_count: 0,
             mark: state.history.get_mark(),
             header: state.header,
+            coverage: state.get_coverage(),
             archive_len: 0,
             unsaved_bytes: 0,
             key_count: state.keys.len(),

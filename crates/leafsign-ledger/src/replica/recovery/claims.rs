@@ -274,6 +274,7 @@ impl ClaimedStores {
                     abandoned_generation: stored
                         .abandoned_generation
                         .max(value.abandoned_generation),
+                    gaps: value.gaps.merge_as_claim(&stored.gaps),
                     ..value.clone()
                 };
                 record.lost_mark = record.lost_mark.max(stored.find_lost_mark(value.lost_epoch));

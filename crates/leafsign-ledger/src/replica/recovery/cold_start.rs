@@ -27,7 +27,7 @@ use crate::replica::io::Now;
 use crate::replica::marks::Marks;
 use crate::replica::peers::Peers;
 use crate::replica::seal_cause::{Loss, SealCause};
-use crate::reservations::{Head, Objects, StorePlacement, StoreRecord, WriteGuard};
+use crate::reservations::{CommitGap, Head, Objects, StorePlacement, StoreRecord, WriteGuard};
 use crate::state::LedgerState;
 use crate::timing::{
     HEAD_IDLE_TIMEOUT, HEAD_READ_INTERVAL, NODE_TIMEOUT, OPERATOR_TIMEOUT, STEP_TIMEOUT,
@@ -384,7 +384,7 @@ impl ColdStart {
                     self.plan_attempt(attempt, context, 0, None)?;
                     Step::ClaimingHeads(claim)
                 }
-                Step::ClaimingHeads(claim) => {
+                Step::ClaimingHeads(mut claim) => {
                     // A memory snapshot can repeat the operating system's random bytes.
                     let entropy = context.now.entropy ^ context.now.wall_time_ms;
                     check_progress(self.stores.claim_heads(now, context.objects, &claim, entropy))?;
@@ -393,6 +393,7 @@ impl ColdStart {
                         let cause = format!("the head of {} has changed or failed.", leader.slot);
                         return Err(AttemptError::Unavailable(cause));
                     }
+                    claim.record.gaps.claimed = self.find_claimed_gap(attempt, context, &claim);
                     Step::ClaimingRecords(claim)
                 }
                 Step::ClaimingRecords(claim) => {
@@ -413,6 +414,22 @@ impl ColdStart {
             };
             attempt.deadline = now + STEP_TIMEOUT;
         }
+    }
+
+    /// Returns the gap of the plan, by the heads that hold `claim`. With `--take-over`, the earlier history
+    /// has committed entries since the plan read them (R6).
+    fn find_claimed_gap(
+        &self,
+        attempt: &Attempt,
+        context: &ColdStartContext<'_>,
+        claim: &Claim,
+    ) -> Option<CommitGap> {
+        let kept = claim.record.gaps.claimed.and(attempt.kept.as_ref())?;
+        let origin = Some(claim.record.origin);
+        let stores = self.stores.create_report(context.objects, origin, 0, Some(claim));
+        let position =
+            stores.find_covered_position(self.config.slots.len(), &kept.state.members)?;
+        Some(CommitGap::from_restore(position, claim.get_epoch()))
     }
 
     /// Returns whether a slot is unclaimed, and a peer has not adopted its claimed head yet. H10 then

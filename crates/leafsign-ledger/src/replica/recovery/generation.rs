@@ -47,6 +47,14 @@ pub fn verify_new_generation(
             min_generation,
         });
     }
+    // A repetition fences the earlier run only on that run's stores.
+    let claimed_epoch = nodes.observed.highest_epoch;
+    if claimed_epoch.get_generation() == requested
+        && stores.find_highest_epoch() < Some(claimed_epoch)
+        && !is_mutant!(RepeatsGeneration)
+    {
+        return Err(RecoveryError::ClaimInOtherStores(requested));
+    }
     // Stores that went back to this state look the same, so the operator can still insist.
     if requested > shown
         && !request.take_over

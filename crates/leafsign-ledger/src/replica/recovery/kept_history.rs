@@ -109,6 +109,9 @@ impl KeptHistory {
             | Decision::CheckDigest(_)
             | Decision::SetCoveredPosition(_)
             | Decision::SetAbsentSeedIds(_)
+            | Decision::SetCommitGaps(_)
+            | Decision::SetUnreadStores(_)
+            | Decision::SuspectKeys { .. }
             | Decision::ArchiveTrees { .. }
             | Decision::RecordEpoch(_)
             | Decision::RecordOutcome { .. }

@@ -1,9 +1,24 @@
 //! The keys that a restore loses, and the kept keys that can repeat their leaves (H6).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::reservations::{RecordedKey, SeedId};
+use leafsign_protocol::operator::ReceiptKey;
+
+use crate::reservations::{CeilingId, RecordedKey, SeedId};
 use crate::state::{AdminEvent, Change, Decision, KeyIndex, LedgerState};
+
+/// Returns the keys that only a receipt knows. As lost keys, they refuse another import of their seeds (G4).
+pub fn list_receipt_keys(
+    keys: &[ReceiptKey],
+    is_known: impl Fn(CeilingId) -> bool,
+) -> BTreeMap<CeilingId, RecordedKey> {
+    let keys = keys.iter().map(|key| RecordedKey {
+        name: key.name.as_str().into(),
+        seed_id: Some(SeedId(key.seed_id)),
+        ..RecordedKey::from_ceiling(CeilingId(key.ceiling_id), 0)
+    });
+    keys.filter(|key| !is_known(key.id)).map(|key| (key.id, key)).collect()
+}
 
 /// Returns the sorted names that `--accept-key-loss` takes.
 pub fn format_missing_keys(state: &LedgerState, missing_keys: &[RecordedKey]) -> Vec<String> {

@@ -15,7 +15,7 @@ use crate::reservations::{RecordFormat, StoreMembership, StorePlacement, StoreRe
 use crate::state::limits::MAX_DECISION_BYTES;
 use crate::state::{CallClock, CeilingId, Decision, EpochCause, EpochStart};
 
-/// The first cluster version with sectors. Only a restore that abandons a generation raises the version beyond it.
+/// The first cluster version with sectors. A restore raises the version beyond it only for a decision that needs that.
 pub const SECTORS_VERSION: u32 = 5;
 
 #[derive(Clone, Debug)]
@@ -97,6 +97,12 @@ pub enum RecoveryError {
          if the stores were rolled back since, add --take-over"
     )]
     UnfinishedGeneration(u8),
+    #[error(
+        "a replica has seen the claim of generation {0}, but none of these stores answers with it, and a number that \
+         is used twice reuses leaves. Repeat the number only on the stores of the interrupted run, once all of them \
+         answer. On other stores, or after the loss of one, pass a number above {0}"
+    )]
+    ClaimInOtherStores(u8),
     #[error(
         "{source_name} shows generation {shown}, which may have replaced this ledger. If it runs, stop this cluster. \
          If its stores are intact, put them in `reservation_stores`. If it has stopped permanently, and the stores of \

@@ -541,3 +541,36 @@ fn seal_by_a_claim_lets_only_its_own_stores_repeat_the_number() {
     set_record(&mut report, claim);
     plan_generation(&report, &log, 1).unwrap();
 }
+
+#[test]
+fn claim_that_a_node_has_seen_lets_only_its_own_stores_repeat_the_number() {
+    let (log, mut report) = (create_signed_ledger(), create_report(None));
+    let claimed_epoch = plan_generation(&report, &log, 1).unwrap().record.owner;
+    report.nodes.observed.highest_epoch = claimed_epoch;
+    let error = plan_generation(&report, &log, 1).unwrap_err();
+    assert!(matches!(error, RecoveryError::ClaimInOtherStores(1)), "{error}");
+    plan_generation(&report, &log, 2).unwrap();
+    let mut head = Head::default();
+    head.vote.term.epoch = claimed_epoch;
+    report.stores.heads[0] = Some(head);
+    plan_generation(&report, &log, 1).unwrap();
+}
+
+/// The head of slot 0 has replaced a lost one, and the unreachable head of slot 2 has the latest commit.
+#[test]
+fn restore_covers_its_whole_past_if_a_new_head_stands_beside_an_unreachable_one() {
+    let mut lost = create_signed_ledger();
+    let mut backup = Fixture::replay(&lost.entries);
+    backup.state.members = crate::replica::fixtures::create_members().into();
+    let mut report = create_report(Some(&lost));
+    lost.advance_time(1000);
+    report.stores.heads.truncate(2);
+    for (nonce_offset, expected) in [(0, false), (1, true)] {
+        for (slot, head) in (0..).zip(report.stores.heads.iter_mut().flatten()) {
+            head.id = crate::replica::fixtures::create_id(slot);
+            head.id.nonce += if slot == 0 { nonce_offset } else { 0 };
+        }
+        let restored = apply_plan(&backup, plan_restore(&report, &backup).unwrap());
+        assert_eq!(restored.state.is_covered(lost.get_mark().position), expected);
+    }
+}

@@ -7,20 +7,27 @@ use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::operator::{KeyLoss, OperatorId, RecoveryPlan, RestoreRequest};
 use leafsign_protocol::{Appended, LogPosition, Slot, TokenHash, is_mutant};
 
-use super::lost_history::{create_missing_seal, find_lost_mark};
+use super::lost_history::{
+    collect_commit_gaps, create_missing_seal, find_lost_mark, find_unread_stores,
+};
 use super::missing_keys::{
-    create_freeze, format_missing_keys, list_seed_sharing_keys, record_absent_seeds,
+    create_freeze, format_missing_keys, list_receipt_keys, list_seed_sharing_keys,
+    record_absent_seeds,
 };
 use super::plan::{Draft, Plan, PlanInput, RecoveryError, SECTORS_VERSION};
 use super::restrictions::list_restrictions;
 use crate::replica::seal_cause::SealCause;
 use crate::reservations::{
-    MembershipRevision, RecordedKey, StoreCommandState, StoreMembership, StoreRecord,
+    CommitGap, CommitGaps, MembershipRevision, RecordedGaps, RecordedKey, StoreCommandState,
+    StoreMembership, StoreRecord, compute_store_ids,
 };
 use crate::state::{
     ADMIN_TEAM_ID, AdminEvent, CeilingId, Change, Decision, EpochCause, Key, KeyIndex, Restore,
     SectorState, TokenLogin,
 };
+
+/// The first cluster version whose state keeps the evidence of a rollback across restores.
+const EVIDENCE_VERSION: u32 = 6;
 
 /// Shows that no other history uses a leaf of the epoch's generation at or above these ceilings.
 /// Only the checks of the stores, and those of a new generation, construct it.
@@ -66,7 +73,8 @@ impl LeafLimits {
             record,
             membership,
             starts_generation: false,
-            covered_position: stores.find_covered_position(),
+            covered_position: stores
+                .find_covered_position(input.report.nodes.slots.len(), &input.kept.state.members),
         }
     }
 
@@ -150,7 +158,7 @@ pub fn check_restorable(input: PlanInput<'_>) -> Result<(), RecoveryError> {
 
 pub fn plan_restore(
     input: PlanInput<'_>,
-    limits: LeafLimits,
+    mut limits: LeafLimits,
     request: &RestoreRequest,
     certificate: &OperatorId,
     is_dry_run: bool,
@@ -164,11 +172,16 @@ pub fn plan_restore(
         sectors.to_recorded_key(skip.key, skip.bound, epoch)
     }));
     let kept_ids = BTreeSet::from_iter(kept_keys.iter().map(|key| key.id));
+    let is_known = |id| kept_ids.contains(&id) || limits.record.find_key(id).is_some();
+    let receipt_keys = list_receipt_keys(&request.receipt_keys.0, is_known);
+    limits.record.merge_keys(receipt_keys.values().cloned());
     let absent_keys =
         Vec::from_iter(limits.record.keys.iter().filter(|it| !kept_ids.contains(&it.id)));
     let is_missing = |key: &&RecordedKey| !state.absent_ceilings.contains_key(&key.id);
-    let missing_keys = Vec::from_iter(absent_keys.iter().copied().filter(is_missing).cloned());
+    let mut missing_keys = Vec::from_iter(absent_keys.iter().copied().filter(is_missing).cloned());
     let frozen_keys = list_seed_sharing_keys(state, &missing_keys);
+    // The command names those of its receipts, and asks for their acceptance.
+    missing_keys.retain(|key| !receipt_keys.contains_key(&key.id));
     let mut changes = list_restrictions(state, &limits.record, &input.kept.dropped_changes);
     let dropped =
         input.kept.describe_dropped_entries(&changes, |id| limits.record.find_key(id).is_some());
@@ -205,7 +218,24 @@ pub fn plan_restore(
     if input.report.nodes.common_version < min_version {
         return Err(RecoveryError::EarlierRelease);
     }
-    let version = state.header.cluster_version.max(min_version);
+    let gaps = RecordedGaps {
+        confirmed: collect_commit_gaps(input).select_generation(epoch.get_generation()),
+        claimed: limits.covered_position.map(|position| CommitGap::from_restore(position, epoch)),
+    };
+    let mut logged_gaps = CommitGaps::default();
+    logged_gaps.add_gaps(gaps.list_gaps(Some(epoch)));
+    let unread_stores = find_unread_stores(input);
+    // A state below that version would drop it.
+    let has_evidence = !gaps.confirmed.is_empty()
+        || unread_stores.as_ref().is_some_and(|stores| !stores.get_urls().is_empty())
+        || !receipt_keys.is_empty();
+    let evidence = unread_stores.map(|stores| Decision::SetUnreadStores(stores.into()));
+    let evidence = evidence.into_iter().chain([Decision::SetCommitGaps(logged_gaps)]);
+    let evidence_version = match has_evidence {
+        true => EVIDENCE_VERSION.min(input.report.nodes.common_version),
+        false => 0,
+    };
+    let version = state.header.cluster_version.max(min_version).max(evidence_version);
     let mut draft = Draft {
         bounds: skips.iter().map(|skip| skip.bound).collect(),
         absent_ceilings: absent_keys.iter().map(|key| (key.id, key.ceiling)).collect(),
@@ -217,7 +247,8 @@ pub fn plan_restore(
         ..Draft::new(input, cause, &action, version)
     };
     draft.decisions.extend(record_absent_seeds(&absent_keys, version));
-    draft.record = StoreRecord { pending_restore: Some(epoch), lost_mark, ..limits.record };
+    draft.decisions.extend(evidence.filter(|it| it.get_min_version() <= version));
+    draft.record = StoreRecord { pending_restore: Some(epoch), lost_mark, gaps, ..limits.record };
     draft.record.merge_keys(kept_keys);
 
     let list_names = |key_indexes: &[KeyIndex]| {
@@ -230,6 +261,7 @@ pub fn plan_restore(
     draft.description = RecoveryPlan {
         is_restore: Appended(true),
         origin: Appended(state.header.origin),
+        store_ids: Appended(compute_store_ids(&input.config.reservation_stores)),
         held_keys: Appended(
             (skips.iter().filter(|skip| skip.is_held(epoch.get_generation())))
                 .map(|skip| skip.key.identity.name.to_string())

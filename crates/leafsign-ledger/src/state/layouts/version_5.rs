@@ -236,8 +236,7 @@ impl From<Version5Recovery> for RecoveryState {
             absent_sectors: layout.absent_sectors,
             sectors_index: layout.sectors_index,
             restore_boundaries: layout.restore_boundaries,
-            absent_seed_ids: Default::default(),
-            version_4: Default::default(),
+            ..Self::default()
         }
     }
 }

@@ -273,6 +273,17 @@ fn create_log() -> Vec<Entry> {
     fixture.apply_valid([Decision::AbandonGeneration(2)]);
     let seed_ids = [(CeilingId([1; 7]), crate::reservations::SeedId([2; 8]))];
     fixture.apply_valid([Decision::SetAbsentSeedIds(seed_ids.into())]);
+    let mut gaps = crate::reservations::CommitGaps::default();
+    gaps.add_gaps([crate::reservations::CommitGap::from_restore(Default::default(), epoch)]);
+    fixture.apply_valid([Decision::SetCommitGaps(gaps)]);
+    let mut stores = crate::state::UnreadStores::default().start_generation(1);
+    stores.add_stores([&"file:///unread".into()]);
+    stores.finish_store(1);
+    let (lost_mark, suspect_keys) = (fixture.get_mark(), vec![KeyIndex(1)]);
+    fixture.apply_valid([
+        Decision::SetUnreadStores(stores.into()),
+        Decision::SuspectKeys { lost_mark, suspect_keys, description: "suspect".into() },
+    ]);
     fixture.apply_each_control_event();
     fixture.entries
 }

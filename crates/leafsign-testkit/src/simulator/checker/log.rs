@@ -180,6 +180,12 @@ impl Checker {
                 Decision::Seal { suspect_keys, description, .. } => {
                     self.check_seal(mark, !suspect_keys.is_empty(), &description)?
                 }
+                Decision::SuspectKeys { description, .. } => {
+                    let has_rollback = self.causes.rolled_back_generation.is_some();
+                    ensure(has_rollback, Property::Progress, || {
+                        format!("without a cause: {description}")
+                    })?
+                }
                 _ => {}
             }
         }

@@ -39,7 +39,9 @@ impl Checker {
         let mut decisions = self.history.list_decisions_backward(last);
         let last_change = decisions.find_map(|(_, decision)| match decision {
             // `check_seal` has found its cause.
-            Decision::Seal { suspect_keys, .. } => suspect_keys.contains(&index).then_some(true),
+            Decision::Seal { suspect_keys, .. } | Decision::SuspectKeys { suspect_keys, .. } => {
+                suspect_keys.contains(&index).then_some(true)
+            }
             Decision::Change(change)
                 if let AdminEvent::SetKeyFrozen { key_index, is_frozen } = change.event
                     && key_index == index =>

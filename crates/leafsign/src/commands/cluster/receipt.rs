@@ -3,13 +3,14 @@
 //! A receipt notes a generation that was used, and the ledger's keys at that time. It outlives the nodes
 //! and stores that show both.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use leafsign_ledger::reservations::{CeilingId, SeedId};
 use leafsign_ledger::state::{CLUSTER_VERSION, LedgerState};
 use leafsign_protocol::Epoch;
-use leafsign_protocol::operator::RecoveryPlan;
+use leafsign_protocol::operator::{ReceiptKey, RecoveryPlan};
 use serde::{Deserialize, Serialize};
 
 use super::backup::fetch_checkpoint;
@@ -32,6 +33,9 @@ pub struct Receipt {
     /// Sorted. Release 0.5.0 wrote none.
     #[serde(default)]
     key_names: Vec<String>,
+    /// By name, the [`CeilingId`] and the [`SeedId`] in hexadecimal. Both are parts of public values.
+    #[serde(default)]
+    key_ids: BTreeMap<String, String>,
 }
 
 #[derive(clap::Args)]
@@ -52,8 +56,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     let epoch = status.last_restore.context("this ledger has never been restored")?;
     let generation =
         status.generation.0.with_context(|| format!("{slot} runs an earlier release"))?;
-    let key_names = fetch_key_names(&operator).await?;
-    let receipt = Receipt::new(generation.origin, epoch, key_names);
+    let receipt = Receipt::fetch_receipt(&operator, generation.origin, epoch).await?;
     let text = match args.output.as_deref().filter(|path| !is_standard_output(path)) {
         Some(path) => {
             receipt.save(path)?;
@@ -65,12 +68,6 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub async fn fetch_key_names(operator: &Operator) -> anyhow::Result<Vec<String>> {
-    let checkpoint = fetch_checkpoint(operator, operator.wait_for_ready_replica().await?).await?;
-    let state = LedgerState::decode(&checkpoint.state, CLUSTER_VERSION)?;
-    Ok(state.keys.iter().map(|key| key.identity.name.to_string()).collect())
-}
-
 impl Receipt {
     pub fn new(origin: Epoch, epoch: Epoch, mut key_names: Vec<String>) -> Self {
         key_names.sort_unstable();
@@ -80,7 +77,50 @@ impl Receipt {
             origin,
             epoch,
             key_names,
+            key_ids: BTreeMap::new(),
         }
+    }
+
+    /// Returns the receipt with the ledger's present keys, and with their IDs.
+    pub async fn fetch_receipt(
+        operator: &Operator,
+        origin: Epoch,
+        epoch: Epoch,
+    ) -> anyhow::Result<Self> {
+        let slot = operator.wait_for_ready_replica().await?;
+        let checkpoint = fetch_checkpoint(operator, slot).await?;
+        let state = LedgerState::decode(&checkpoint.state, CLUSTER_VERSION)?;
+        let identities = state.keys.iter().map(|key| &key.identity);
+        let key_ids = identities.filter_map(|identity| {
+            let ceiling_id = CeilingId::from_public_key(&identity.public_key);
+            let seed_id = SeedId::from_public_key(&identity.public_key)?;
+            Some((identity.name.to_string(), hex::encode([&ceiling_id.0[..], &seed_id.0].concat())))
+        });
+        let key_ids = BTreeMap::from_iter(key_ids);
+        Ok(Self {
+            key_ids: key_ids.clone(),
+            ..Self::new(origin, epoch, key_ids.into_keys().collect())
+        })
+    }
+
+    /// Returns the keys of every receipt in `directory`, except those that `plan` names as missing.
+    pub fn list_keys(directory: &Path, origin: Epoch, plan: &RecoveryPlan) -> Vec<ReceiptKey> {
+        let kept_names = BTreeSet::from_iter(plan.losses.iter().map(|loss| &loss.name));
+        let missing_names = BTreeSet::from_iter(&plan.missing_keys.0);
+        let key_ids = Self::list_receipts(directory, origin).flat_map(|(it, _)| it.key_ids);
+        let keys =
+            key_ids.filter(|(name, _)| !missing_names.contains(name)).filter_map(|(name, ids)| {
+                let bytes = hex::decode(ids).ok()?;
+                let (ceiling_id, seed_id) = bytes.split_first_chunk()?;
+                // Most keys are in the data, and the request must fit into one frame.
+                let name = if kept_names.contains(&name) { String::new() } else { name };
+                Some(ReceiptKey {
+                    name,
+                    ceiling_id: *ceiling_id,
+                    seed_id: seed_id.try_into().ok()?,
+                })
+            });
+        BTreeSet::from_iter(keys).into_iter().collect()
     }
 
     /// Adds the keys that only the latest receipts in `directory` list to the missing keys of a new

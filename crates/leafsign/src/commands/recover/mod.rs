@@ -1,5 +1,6 @@
 //! `leafsign recover`: the operator's two ways to unseal the ledger.
 
+mod claim_file;
 mod epoch_start;
 
 use std::collections::BTreeSet;
@@ -18,8 +19,9 @@ use leafsign_protocol::{Appended, Epoch, MAX_GENERATION, Slot, TokenHash};
 use leafsign_store::StoreUrl;
 use serde_json::{Value, json};
 
+use self::claim_file::ClaimFile;
 use self::epoch_start::{find_starting_epoch, wait_for_epoch};
-use crate::commands::cluster::receipt::{Receipt, fetch_key_names};
+use crate::commands::cluster::receipt::Receipt;
 use crate::commands::cluster::status::{ClusterStatus, State};
 use crate::files::get_parent_directory;
 use crate::operator::{CallError, Operator, OperatorOptions, check_releases, expect_reply};
@@ -231,7 +233,7 @@ async fn recover_restored(
         true => operator.list_slots().iter().map(Slot::to_string).collect(),
         false => args.abandon_replica.clone(),
     };
-    let request = RestoreRequest {
+    let mut request = RestoreRequest {
         stores: match (args.stores_lost, args.stores_intact) {
             (true, _) => StoresAssertion::Lost,
             (_, true) => StoresAssertion::Intact,
@@ -243,6 +245,7 @@ async fn recover_restored(
         accepted_key_losses: Appended(args.accept_key_loss.clone()),
         abandoned_replicas: Appended(abandoned_replicas),
         former_stores: Appended(args.get_former_stores()),
+        receipt_keys: Appended::default(),
     };
 
     check_releases(operator).await?;
@@ -252,6 +255,18 @@ async fn recover_restored(
     let mut shown_plan = expect_reply!(reply, RecoveryPlan)?;
     let origin = shown_plan.origin.0.context("the plan of a restore names no cluster")?;
     check_generation_has_no_receipt(args, origin)?;
+    let directory = get_parent_directory(&args.operator.operator_config);
+    let claim_file = ClaimFile::new(directory, origin, &shown_plan).filter(|_| args.stores_lost);
+    claim_file.iter().try_for_each(ClaimFile::check_stores)?;
+    // The stores lack the keys of lost stores, and those of an abandoned generation.
+    if args.stores_lost || args.take_over {
+        request.receipt_keys.0 = Receipt::list_keys(directory, origin, &shown_plan);
+    }
+    if !request.receipt_keys.0.is_empty() {
+        let (_, reply) =
+            operator.call_cluster(|| OperatorRequest::PlanRestore(request.clone())).await?;
+        shown_plan = expect_reply!(reply, RecoveryPlan)?;
+    }
     add_keys_of_receipt(args, origin, &mut shown_plan);
     if args.take_over
         && let Some(highest) =
@@ -273,6 +288,7 @@ async fn recover_restored(
         ensure!(answer == "yes", "nothing was changed");
         check_highest_log(operator, None).await?;
     }
+    claim_file.iter().try_for_each(ClaimFile::save_stores)?;
     let (slot, reply) =
         operator.call_cluster(|| OperatorRequest::PrepareRestore(request.clone())).await?;
     let mut plan = expect_reply!(reply, RecoveryPlan)?;
@@ -304,7 +320,10 @@ async fn recover_restored(
     }
     // A run that ends before this point can be repeated with its generation.
     let key_names = plan.losses.iter().map(|loss| loss.name.clone()).collect();
-    let receipt_path = save_receipt(args, origin, plan.epoch, key_names);
+    let receipt_path = save_receipt(args, plan.epoch, &Receipt::new(origin, plan.epoch, key_names));
+    if check_generation_has_no_receipt(args, origin).is_err() {
+        claim_file.into_iter().for_each(ClaimFile::remove_file);
+    }
     let mut text = format_plan(&plan) + &describe_next_steps(args, &receipt_path);
     if let Some(token) = &admin_token {
         text += &format!("\nThe new admin token, shown only now:\n{token}");
@@ -313,7 +332,9 @@ async fn recover_restored(
     document["recovered"] = "restored".into();
     document["receipt_file"] = receipt_path.to_string_lossy().into();
     document["admin_token"] = admin_token.into();
-    print_result(options, &document, |_| text)
+    let result = print_result(options, &document, |_| text);
+    complete_receipt(args, operator, origin, plan.epoch).await;
+    result
 }
 
 /// Waits for the generation that an interrupted run has started, and writes that run's receipt.
@@ -328,11 +349,8 @@ async fn finish_earlier_run(
     check_generation_has_no_receipt(args, origin)?;
     eprintln!("An earlier run has started generation {generation}; this one only waits for it.");
     wait_for_epoch(operator, epoch).await?;
-    let key_names = fetch_key_names(operator).await.unwrap_or_else(|error| {
-        eprintln!("warning: the receipt lists no key: {error:#}");
-        Vec::new()
-    });
-    let receipt_path = save_receipt(args, origin, epoch, key_names);
+    let receipt_path = save_receipt(args, epoch, &Receipt::new(origin, epoch, Vec::new()));
+    complete_receipt(args, operator, origin, epoch).await;
     let text = describe_next_steps(args, &receipt_path);
     ensure!(
         !args.replace_admin_tokens,
@@ -346,11 +364,21 @@ async fn finish_earlier_run(
     print_result(options, &document, |_| text)
 }
 
-fn save_receipt(args: &Args, origin: Epoch, epoch: Epoch, key_names: Vec<String>) -> PathBuf {
+/// Adds the keys and their IDs to the saved receipt. That needs a checkpoint, which can take long.
+async fn complete_receipt(args: &Args, operator: &Operator, origin: Epoch, epoch: Epoch) {
+    match Receipt::fetch_receipt(operator, origin, epoch).await {
+        Ok(receipt) => _ = save_receipt(args, epoch, &receipt),
+        Err(error) => eprintln!(
+            "warning: the receipt lacks the keys' IDs: {error:#}; save it again with `leafsign cluster receipt`"
+        ),
+    }
+}
+
+fn save_receipt(args: &Args, epoch: Epoch, receipt: &Receipt) -> PathBuf {
     let default_path =
         || args.operator.operator_config.with_file_name(format!("receipt-{epoch}.json"));
     let path = args.receipt_output.clone().unwrap_or_else(default_path);
-    if let Err(error) = Receipt::new(origin, epoch, key_names).save(&path) {
+    if let Err(error) = receipt.save(&path) {
         eprintln!("warning: {error:#}; save the receipt with `leafsign cluster receipt`");
     }
     path

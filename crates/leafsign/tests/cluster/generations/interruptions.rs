@@ -64,6 +64,30 @@ fn check_interruptions(steps: &[(&str, usize, u64)], write_count: usize) {
     }
 }
 
+/// The replicas restart with the other stores, so only the operator's directory shows the first claim.
+#[test]
+fn interrupted_recovery_is_not_repeated_with_its_number_on_other_stores() {
+    let (site, mut checker) = start_production();
+    let (backup, other) = (site.take_backup("backup"), site.create_empty_site());
+    site.lose_stores();
+    site.restart_from_backup(&backup);
+    let command = format_generation_command(1);
+    let process = site.cluster.spawn_command(command.split(' ').skip(1));
+    wait_for_objects(&site, "head-", 1, 1);
+    drop(process);
+    site.kill_nodes();
+    for node in &site.cluster.ledgers {
+        let config = std::fs::read_to_string(&node.config_path).unwrap();
+        let [first, second] = [&site, &other].map(|it| it.get_store_parent().to_str().unwrap());
+        assert!(config.contains(first), "{config}");
+        std::fs::write(&node.config_path, config.replace(first, second)).unwrap();
+    }
+    site.restart_from_backup(&backup);
+    site.assert_failure(&command, 1, "may have claimed generation 1 on other stores");
+    site.start_generation(2, "");
+    checker.sign_round(&site, 2, KEYS);
+}
+
 /// The peers stop during the claims, so the first entry waits for them, as it does for a long copy.
 #[test]
 fn repeated_command_waits_for_the_starting_generation_and_writes_its_receipt() {
