@@ -48,6 +48,8 @@ pub struct Scrub {
     /// Any other offset can be inside a record, where a placeholder starts.
     start_suppliers: BTreeMap<u64, Vec<Slot>>,
     step_count: u64,
+    /// Whether the latest step or repair may still ask for a record that every source was asked for.
+    may_repeat_request: bool,
 }
 
 /// The result of the latest job.
@@ -105,6 +107,7 @@ impl Scrub {
             suppliers: BTreeMap::new(),
             start_suppliers: BTreeMap::new(),
             step_count: 0,
+            may_repeat_request: false,
         }
     }
 
@@ -319,6 +322,8 @@ impl Scrub {
     ) -> Option<ScrubEvent> {
         let is_new_step = matches!(self.step, Step::Verifying);
         let has_repaired = matches!(self.step, Step::Repairing { offset } if !self.request_counts.contains_key(&offset));
+        // New damage comes first, and a pass over a lost range finds some in every step.
+        self.may_repeat_request |= is_new_step || has_repaired;
         self.step = Step::Waiting { until: now + self.step_interval };
         let counts = self.request_counts.iter().map(|(offset, count)| (*count, *offset));
         let prefers_starts = has_repaired || self.step_count.is_multiple_of(2);
@@ -329,7 +334,9 @@ impl Scrub {
         let supplied = counts.clone().filter(|(_, offset)| suppliers.contains_key(offset));
         let ((request_count, offset), peers) = match (counts.clone().min()?, supplied.min()) {
             (first, _) if first.0 < sources.len() => (first, sources),
-            (_, Some(first)) if is_new_step || has_repaired => (first, &suppliers[&first.1][..]),
+            (_, Some(first)) if std::mem::take(&mut self.may_repeat_request) => {
+                (first, &suppliers[&first.1][..])
+            }
             (first, _) if is_new_step => (first, sources),
             _ => return None,
         };
@@ -440,6 +447,30 @@ mod tests {
             }
         }));
         assert_eq!(requests, [200, 64, 300, 64]);
+    }
+
+    #[test]
+    fn asks_for_the_start_of_a_lost_range_although_each_step_finds_another_placeholder() {
+        let create_report = |ranges| ArchiveReport {
+            archive_len: 1000,
+            missing: Some(Arc::new(RangeList::new(ranges))),
+        };
+        let (own_report, reports) =
+            (create_report(vec![64..500, 900..901]), [(Slot(1), create_report(Vec::new()))]);
+        let (mut scrub, mut requested_offsets) = (Scrub::new(START, 0, 0), Vec::new());
+        scrub.request_counts = [(64, 100)].into();
+        for step in 1..=2 {
+            assert!(scrub.poll(step * (STEP_TIMEOUT + SCRUB_INTERVAL), 0).is_some());
+            let offsets = (0..=u64::from(step)).map(|index| 64 + 100 * index);
+            scrub.find_suppliers(offsets.clone(), &own_report, &reports);
+            let mut event = report_damage(&mut scrub, offsets);
+            while let Some(ScrubEvent::Request { sequence, offset, .. }) = event {
+                requested_offsets.push(offset);
+                let result = Err(OperatorError::Unavailable(String::new()));
+                event = scrub.handle_reply(START, OperatorReplyFrame { sequence, result }, SOURCES);
+            }
+        }
+        assert_eq!(requested_offsets.last(), Some(&64), "{requested_offsets:?}");
     }
 
     /// Returns an archive of three blobs, with a placeholder for the first `damaged_count`, and the

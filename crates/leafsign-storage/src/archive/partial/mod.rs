@@ -11,10 +11,12 @@
 //! | `fetching` | what to ask a source for, and its replies |
 //! | `serving` | the source's side |
 //! | `completion` | filling a stopped archive from other directories |
+//! | `record_merge` | the valid records of those directories |
 
 mod adoption;
 mod completion;
 mod fetching;
+mod record_merge;
 mod serving;
 
 pub use self::completion::{Completion, RecordSource};

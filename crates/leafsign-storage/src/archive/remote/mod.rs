@@ -84,7 +84,7 @@ impl RemoteFiles {
         Self { disk, segment_len, demands, state, write_lock }
     }
 
-    /// Finds the remote files of an archive of `len` bytes, and removes the unfinished segments.
+    /// Finds the remote files of an archive of `len` bytes. The unfinished segments are fetched again.
     pub fn load_manifest(&self, len: u64, is_index_file: fn(&str) -> bool) -> Result<()> {
         let bytes = match len {
             0 => None,
@@ -173,11 +173,14 @@ impl RemoteFiles {
         Ok(())
     }
 
-    /// Removes the fetched bytes of the files that `state` does not have.
+    /// Removes the fetched bytes of the files that `state` does not have. Those of a missing segment stay for
+    /// [`Archive::complete_partial_copy`](crate::Archive::complete_partial_copy), since their source may be lost.
     pub fn remove_unused_files(&self, state: &State) -> Result<()> {
-        let files = state.index_files.values().chain(state.segments.values());
+        let numbers = state.missing_segments.iter().flat_map(Range::clone);
+        let ids =
+            state.index_files.values().map(|file| file.id).chain(numbers.map(FileId::Segment));
         let used_names = BTreeSet::from_iter(
-            files.flat_map(|file| [file.id.format_sparse_name(), file.id.format_whole_name()]),
+            ids.flat_map(|id| [id.format_sparse_name(), id.format_whole_name()]),
         );
         let mut names = self.disk.list_files()?;
         names.retain(|name| {

@@ -146,8 +146,7 @@ fn completed_copy_keeps_no_checksum_of_the_records_in_its_gap() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a completion discards the records of unfinished segments")]
-fn known_issue_completed_copy_keeps_the_records_of_an_unfinished_segment() {
+fn completed_copy_keeps_the_records_of_an_unfinished_segment() {
     let mut source = Replica::create_empty(1);
     source.archive.set_history_hash(Some(*b"hash"));
     source.append_bindings(0..COUNT);
@@ -156,14 +155,32 @@ fn known_issue_completed_copy_keeps_the_records_of_an_unfinished_segment() {
     replica.fetch_from(&source, FetchLimits { background_len: 1500, ..DEMANDS_ONLY }).unwrap();
     let sparse_name = list_files(&replica.disk, "archive-remote-segment-").remove(0);
     let fetched = read_file(&replica.disk, &sparse_name);
+    replica.restart().unwrap();
 
     let Replica { disk, archive, .. } = replica;
     archive.complete_partial_copy(&[]).unwrap();
     let segment = read_file(&disk, &sparse_name.replace("remote-segment-", ""));
-    assert!(
-        segment[500..1000] == fetched[500..1000],
-        "known issue: a completion discards the records of unfinished segments"
-    );
+    assert!(segment[500..1000] == fetched[500..1000]);
+}
+
+#[test]
+fn completion_takes_each_record_from_a_source_that_has_it_intact() {
+    let [mut intact, mut damaged] = [(); 2].map(|()| Replica::create_empty(1));
+    for source in [&mut intact, &mut damaged] {
+        source.archive.set_history_hash(Some(*b"hash"));
+        source.append_bindings(0..COUNT);
+    }
+    let Replica { disk, archive, .. } = Replica::create_partial(&intact);
+    damaged.disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + 500));
+    intact.disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + 1000));
+    let sources = [&damaged, &intact]
+        .map(|it| RecordSource { file_system: share_disk(&it.disk), len: it.saved_len });
+    let missing_len = archive.plan_completion(&sources[..1]).unwrap().missing_len;
+    assert!((1..200).contains(&missing_len), "one record has {missing_len} bytes");
+    assert_eq!(archive.plan_completion(&sources).unwrap().missing_len, 0);
+    archive.complete_partial_copy(&sources).unwrap();
+    intact.disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + 1000));
+    assert!(read_files(&disk, "archive-0") == read_files(&intact.disk, "archive-0"));
 }
 
 /// The source had not read the record when it sent its bytes.
