@@ -270,8 +270,7 @@ fn restarted_signer_serves_with_two_of_three_voters_beside_a_new_replica() {
 
 /// `cluster apply` gives a new replica a file with the target's replicas, here only itself.
 #[test]
-#[should_panic(expected = "known issue: a new replica reports a seal during a partition")]
-fn known_issue_reports_no_seal_on_a_new_replica_that_is_cut_off() {
+fn reports_no_seal_on_a_new_replica_that_is_cut_off() {
     assert_passes(&create_member_settings(), |world| {
         add_replica(world, 3)?;
         world.settings.configured_slots = Some(SlotSet::from_iter([Slot(3)]));
@@ -285,7 +284,7 @@ fn known_issue_reports_no_seal_on_a_new_replica_that_is_cut_off() {
         };
         assert!(
             !world.run_until(7000, has_seal)?,
-            "known issue: a new replica reports a seal during a partition"
+            "the new replica reports a seal during a partition"
         );
         Ok(())
     });

@@ -74,6 +74,7 @@ impl GroupView<'_> {
                 _ => return Diagnosis::Unavailable,
             },
             Some(_) if self.is_change_without_majority() => return Diagnosis::Unavailable,
+            Some(_) if self.is_only_configured_majority() => return Diagnosis::Unavailable,
             Some(_) => self.describe_disk_count(self.list_counted_statuses().count()),
             None => self.describe_refusals(),
         };
@@ -96,6 +97,17 @@ impl GroupView<'_> {
             && slots.len() <= members.get_slots().len() + 1
             && slots.has_majority(answering_slots.clone())
             && !members.has_quorum(|id| answering_slots.clone().any(|slot| slot == id.slot))
+    }
+
+    /// Returns whether the replicas that answer are a majority only of the configured ones, which could start
+    /// a generation. A new replica's file lacks the replicas that a plan has yet to remove, so that is an
+    /// outage unless something shows a loss.
+    fn is_only_configured_majority(&self) -> bool {
+        let answering_slots = self.statuses.iter().map(|status| status.disk.id.slot);
+        self.nodes.loss.is_none()
+            && !self.has_empty_stores
+            && !self.nodes.slots.has_majority(answering_slots.clone())
+            && !self.log.get_members().get_slots().has_majority(answering_slots)
     }
 
     /// Returns whether the process of `id` would vote for this log.
