@@ -44,6 +44,8 @@ pub struct IndexCopy {
     parts: BTreeMap<(u64, u64), IndexPart>,
     /// What interrupted writes have left.
     other_names: Vec<String>,
+    /// The calls of [`Backup::check_next_index_object`].
+    check_count: usize,
 }
 
 impl StoredIndex {
@@ -75,10 +77,16 @@ impl IndexPart {
 }
 
 impl IndexCopy {
-    /// Returns the hash key of the stored index, and the end of its runs.
-    pub fn find_coverage(&self) -> Option<([u8; 16], u64)> {
-        let listing = &self.stored.as_ref()?.listing;
-        Some((listing.hash_key, listing.get_indexed_len()))
+    pub fn find_hash_key(&self) -> Option<[u8; 16]> {
+        Some(self.stored.as_ref()?.listing.hash_key)
+    }
+
+    /// Returns the end of the stored index's runs, unless the store lacks one of its parts.
+    pub fn find_indexed_len(&self) -> Option<u64> {
+        let StoredIndex { listing, parts } = self.stored.as_ref()?;
+        let mut keys =
+            parts.iter().flat_map(|(id, parts)| parts.iter().map(|it| (*id, it.range.start)));
+        keys.all(|key| self.parts.contains_key(&key)).then(|| listing.get_indexed_len())
     }
 }
 
@@ -90,7 +98,8 @@ impl Backup {
 
     pub fn open_index_copy(&self) -> Result<IndexCopy> {
         let stored = StoredIndex::read_list(&*self.store)?;
-        let mut copy = IndexCopy { stored, parts: BTreeMap::new(), other_names: Vec::new() };
+        let mut copy =
+            IndexCopy { stored, parts: BTreeMap::new(), other_names: Vec::new(), check_count: 0 };
         for name in self.store.list_objects("")? {
             match IndexPart::parse_name(&name) {
                 Some((file_id, part)) => _ = copy.parts.insert((file_id, part.range.start), part),
@@ -101,6 +110,20 @@ impl Backup {
             }
         }
         Ok(copy)
+    }
+
+    /// Makes `copy` forget the next one of its objects if the store has lost that, so that it is written again.
+    pub fn check_next_index_object(&self, copy: &mut IndexCopy) -> Result<()> {
+        let is_missing =
+            |name: &str| self.store.read_object(name, Some(0..1)).map(|it| it.is_none());
+        let index = copy.check_count % (copy.parts.len() + 1);
+        copy.check_count += 1;
+        match copy.parts.iter().nth(index).map(|(key, part)| (*key, part.format_name(key.0))) {
+            Some((key, name)) if is_missing(&name)? => _ = copy.parts.remove(&key),
+            None if is_missing(LIST_NAME)? => copy.stored = None,
+            _ => {}
+        }
+        Ok(())
     }
 
     /// Removes the short runs from `listing`.
@@ -162,12 +185,11 @@ impl Backup {
         Ok(())
     }
 
-    /// Returns the names of the index's parts that differ from their hashes, and a pattern for the parts of
-    /// each file that was already damaged on the replica. It skips the missing parts, as a live backup
-    /// replaces its index.
+    /// Returns the names of the index's parts that are missing or differ from their hashes, and a pattern
+    /// for the parts of each file that was already damaged on the replica.
     pub fn list_damaged_index_parts(&self) -> Result<BTreeSet<String>> {
         let index = StoredIndex::read_list(&*self.store)?.unwrap_or_default();
-        let mut names = BTreeSet::new();
+        let (mut names, mut missing_names) = (BTreeSet::new(), BTreeSet::new());
         for ListedFile { id, name: file_name, .. } in &index.listing.files {
             let mut verifier = Some(IndexFileVerifier::new(file_name));
             for name in index.parts.get(id).into_iter().flatten().map(|it| it.format_name(*id)) {
@@ -177,7 +199,7 @@ impl Backup {
                     }
                     bytes => {
                         verifier = None;
-                        names.extend(bytes.map(|_| name));
+                        if bytes.is_some() { &mut names } else { &mut missing_names }.insert(name);
                     }
                 }
             }
@@ -185,6 +207,9 @@ impl Backup {
                 names.insert(format!("{PREFIX}{id:016x}-*"));
             }
         }
+        // A live backup removes a part only after it has written a list without that part.
+        let latest = StoredIndex::read_list(&*self.store)?.unwrap_or_default();
+        names.extend(latest.list_part_names().filter(|name| missing_names.contains(name)));
         Ok(names)
     }
 

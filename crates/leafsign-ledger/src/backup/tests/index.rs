@@ -57,3 +57,19 @@ fn reports_an_index_file_that_was_damaged_before_its_copy() {
         assert!(disk.flip_bit(RUN_NAME, 8 * position));
     }
 }
+
+#[test]
+fn running_backup_notices_each_missing_object_of_its_index() {
+    let archive = create_archive(&MemoryFileSystem::new());
+    let backup = copy_index(&archive);
+    let names = backup.store.list_objects("").unwrap();
+    for name in [names.iter().min().unwrap(), "access-list"] {
+        let mut copy = backup.open_index_copy().unwrap();
+        assert!(copy.find_indexed_len().is_some());
+        let bytes = backup.store.read_object(name, None).unwrap().unwrap();
+        backup.store.remove_object(name).unwrap();
+        names.iter().for_each(|_| backup.check_next_index_object(&mut copy).unwrap());
+        assert_eq!(copy.find_indexed_len(), None, "{name}");
+        backup.store.write_object(name, bytes).unwrap();
+    }
+}

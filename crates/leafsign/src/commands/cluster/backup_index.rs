@@ -52,7 +52,8 @@ impl IndexUpload {
             Some(copy) => copy,
             copy => copy.insert(access_backup(backup, Backup::open_index_copy)?),
         };
-        let (stored_key, stored_len) = copy.find_coverage().unzip();
+        access_backup(backup, |backup| backup.check_next_index_object(copy))?;
+        let (stored_key, stored_len) = (copy.find_hash_key(), copy.find_indexed_len());
         let accepts_any_key = stored_len
             .is_none_or(|len| checkpoint.archive_len.saturating_sub(len) > MAX_UNINDEXED_LEN);
         let listings = fetch_listings(operator, checkpoint).await?;

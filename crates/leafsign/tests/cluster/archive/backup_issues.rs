@@ -58,14 +58,12 @@ fn known_issue_repairs_a_record_from_a_backup_that_ends_in_a_lost_history() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: verify-backup ignores a missing part of the index")]
-fn known_issue_reports_a_missing_part_of_the_index_copy() {
+fn reports_a_missing_part_of_the_index_copy_and_writes_it_again() {
     let (fixture, _) = start_aged_ledger(0.0004);
     fixture.run_shell("leafsign cluster backup --output-directory backup");
     fixture.run_shell("parts=(backup/access-*-*) && rm \"${parts[0]}\"");
     let output = fixture.run_shell("leafsign cluster verify-backup --backup backup 2>&1 || true");
-    assert!(
-        output.contains("copy of the index"),
-        "known issue: verify-backup ignores a missing part of the index"
-    );
+    assert!(output.contains("copy of the index"), "{output}");
+    fixture.run_shell("leafsign cluster backup --output-directory backup");
+    fixture.run_shell("leafsign cluster verify-backup --backup backup");
 }
