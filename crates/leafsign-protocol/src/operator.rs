@@ -119,6 +119,9 @@ pub enum OperatorRequest {
     ReadHistory(Bytes),
     /// Makes the replica read these ranges of its archive; answered with `RangeState`. From wire version 7 on.
     CheckRanges(Vec<std::ops::Range<u64>>),
+    /// An encoded `SliceId`; answered with `Chunk`, which is empty if the replica lacks its leaf hashes. From
+    /// cluster version 6 on.
+    ReadLeafHashes(Bytes),
 }
 
 /// The requests that a certificate may send.
@@ -147,6 +150,7 @@ impl OperatorRights {
                 | ReadArchive { .. }
                 | ReadChunk(_)
                 | ReadHistory(_)
+                | ReadLeafHashes(_)
                 | RecordBackup { .. },
             ) => None,
             (Self::Unseal, RecoverNothingLost { .. }) if !needs_migration => None,

@@ -14,6 +14,7 @@ use crate::storage::{Result, StorageError, decode_document, encode_document};
 pub const RECORDS_PREFIX: &str = "archive-";
 pub const CHECKPOINT_PREFIX: &str = "checkpoint-";
 pub const PAGE_PREFIX: &str = "index-";
+pub const LEAVES_PREFIX: &str = "leaves-";
 pub const MANIFEST_PREFIX: &str = "manifest-";
 const FORMAT_VERSION: u32 = 2;
 /// Replaces [`FORMAT_VERSION`] in a manifest that names pages, which release 0.4.0 would ignore.
@@ -42,6 +43,8 @@ pub struct RestorePoint {
     pub(super) pages: Appended<Vec<Page>>,
     /// The `--keep-days` of its run. Release 0.5.0 recorded none.
     pub(super) retained_day_count: Appended<Option<u32>>,
+    /// A restore works without them, and release 0.5.0 ignores them.
+    pub(super) slices: Appended<Vec<super::leaf_hashes::SavedSlice>>,
 }
 
 /// The comparison of the unanchored prefix with its logged hashes. Only a new anchor needs another.
@@ -168,7 +171,7 @@ pub fn matches_name(name: &str, bytes: &[u8]) -> bool {
 pub fn is_own_name(name: &str) -> bool {
     let hash = name.trim_end_matches(".tmp").rsplit('-').next().unwrap_or_default();
     hex::decode_to_slice(hash, &mut Hash::default()).is_ok()
-        && [RECORDS_PREFIX, CHECKPOINT_PREFIX, PAGE_PREFIX, MANIFEST_PREFIX]
+        && [RECORDS_PREFIX, CHECKPOINT_PREFIX, PAGE_PREFIX, LEAVES_PREFIX, MANIFEST_PREFIX]
             .iter()
             .any(|prefix| name.starts_with(prefix))
 }

@@ -8,6 +8,7 @@ mod damaged_pieces;
 mod history;
 mod index;
 mod keys;
+mod leaf_hashes;
 mod manifest;
 mod pages;
 mod placeholders;
@@ -32,6 +33,7 @@ use leafsign_protocol::{Appended, Mark};
 use self::checkpoint::{decode_checkpoint, encode_checkpoint};
 pub use self::history::attach_backup;
 pub use self::index::IndexCopy;
+use self::leaf_hashes::SavedSlice;
 use self::manifest::PrefixComparison;
 use self::manifest::{
     CHECKPOINT_PREFIX, MANIFEST_PREFIX, compute_hash, format_listing_start, is_own_name,
@@ -76,6 +78,8 @@ pub struct Backup {
     /// The archive of the next restore point: `pieces`, then `buffer`.
     pieces: Vec<Piece>,
     buffer: Vec<u8>,
+    /// The leaf hashes of the next restore point.
+    slices: Vec<SavedSlice>,
     /// The checkpoint whose records follow those of the latest restore point.
     copied_mark: Option<Mark>,
     /// The count of days that the next restore point records; see [`Self::set_retention`].
@@ -123,6 +127,7 @@ impl Backup {
             unreadable_manifest_name: None,
             pieces: Vec::new(),
             buffer: Vec::new(),
+            slices: Vec::new(),
             copied_mark: None,
             retained_day_count: None,
             placeholder_ranges: Vec::new(),
@@ -286,6 +291,7 @@ impl Backup {
             prefix_comparison: Appended(self.prefix_comparison.clone()),
             pages: Appended(pages),
             retained_day_count: Appended(self.retained_day_count),
+            slices: Appended(std::mem::take(&mut self.slices)),
         };
         self.write_object(restore_point.get_checkpoint_name(), bytes)?;
         // Last: the manifest commits the restore point.
@@ -371,6 +377,8 @@ impl Backup {
         let mut needed_names = self.list_needed_names(self.listed_offset);
         let next_pieces = &self.pieces[self.locate_pieces(&(self.listed_offset..u64::MAX))];
         needed_names.extend(next_pieces.iter().map(Piece::get_name));
+        let slices = self.restore_points.values().flat_map(|it| &it.slices.0);
+        needed_names.extend(slices.map(SavedSlice::get_name));
         let names = self.names.range(format_listing_start(self.listed_offset)..);
         names.filter(|name| !needed_names.contains(*name)).cloned().collect()
     }
@@ -400,6 +408,7 @@ impl Backup {
             prefix_comparison: Default::default(),
             pages: Default::default(),
             retained_day_count: Default::default(),
+            slices: Default::default(),
         }))
     }
 

@@ -91,6 +91,7 @@ impl Backup {
             prefix_comparison: Default::default(),
             pages: Default::default(),
             retained_day_count: Default::default(),
+            slices: Default::default(),
         }))
     }
 

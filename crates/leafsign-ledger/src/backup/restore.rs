@@ -161,6 +161,7 @@ impl Backup {
             let checkpoint = self.read_checkpoint(restore_point)?;
             let mut archive = Archive::open(target.clone(), options, 0)?;
             fill_archive(&checkpoint, &mut archive)?;
+            self.restore_slices(restore_point, &checkpoint, &archive)?;
             archive.create_sync_job()?.run()?;
             archive.wait_for_indexes()?;
             write_checkpoint(&*target, Some(&checkpoint))?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use leafsign_protocol::Epoch;
-use leafsign_protocol::operator::{OperatorError, OperatorReply};
+use leafsign_protocol::operator::{OperatorError, OperatorId, OperatorReply};
 use leafsign_protocol::signer::Readiness;
 
 use crate::timing::{NODE_TIMEOUT, OPERATOR_TIMEOUT};
@@ -15,6 +15,8 @@ pub struct AwaitedEpoch {
     pub epoch: Epoch,
     pub reply: OperatorReply,
     pub started_at: Duration,
+    /// The certificate of an operator's unseal, until its audit record is proposed.
+    pub unsealing_operator: Option<OperatorId>,
 }
 
 impl AwaitedEpoch {
@@ -61,7 +63,13 @@ mod tests {
     fn reports_success_only_while_its_own_epoch_serves() {
         let caller = Caller { address: Address::Operator(ConnectionId(0)), sequence: 0 };
         let (epoch, started_at) = (create_epoch(2), Duration::ZERO);
-        let awaited = AwaitedEpoch { caller, epoch, reply: OperatorReply::Done, started_at };
+        let awaited = AwaitedEpoch {
+            caller,
+            epoch,
+            reply: OperatorReply::Done,
+            started_at,
+            unsealing_operator: None,
+        };
         let is_success = |now, epoch_number, readiness, is_served_by_peers| {
             let applied_epoch = create_epoch(epoch_number);
             Some(awaited.find_answer(now, applied_epoch, readiness, is_served_by_peers)?.is_ok())

@@ -166,6 +166,8 @@ pub enum Request {
         answered_count: u64,
         certificate: OperatorId,
     },
+    /// This operator has run `recover --nothing-lost`. Since cluster version 6.
+    RecordUnseal(OperatorId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ use super::requests::Proposer;
 use super::{Action, Replica};
 use crate::reservations::StoreLayout;
 use crate::timing::OPERATOR_TIMEOUT;
-use crate::work::{Caller, Read, StatusRecipient};
+use crate::work::{Caller, LeafTask, Read, StatusRecipient};
 
 impl Replica {
     /// `certificate` is `None` for a peer.
@@ -86,6 +86,15 @@ impl Replica {
                 return Ok(self.summary.header.has_version_5()
                     && decode(&bytes).is_ok_and(|it| self.read_history(caller, it, actions)));
             }
+            OperatorRequest::ReadLeafHashes(bytes) => {
+                let (Ok(slice), install_count) = (decode(&bytes), self.summary.install_count)
+                else {
+                    return Err(OperatorError::Refused("the request names no slice".into()));
+                };
+                let read =
+                    Read::LeafHashes(LeafTask::Export { install_count, caller, slice }.into());
+                return Ok(self.is_replicating() && self.start_read(read, actions));
+            }
             OperatorRequest::CheckRanges(ranges) => {
                 return Ok(self.check_ranges(caller, ranges, actions));
             }
@@ -105,7 +114,7 @@ impl Replica {
                     abandoned_replicas,
                     former_stores,
                 };
-                self.confirm_nothing_lost(caller, request, actions)
+                self.confirm_nothing_lost(caller, request, certificate, actions)
             }
             OperatorRequest::PlanRestore(request) | OperatorRequest::PrepareRestore(request) => {
                 let restore =
@@ -258,8 +267,13 @@ impl Replica {
         epoch: Epoch,
         reply: OperatorReply,
     ) {
-        self.awaited_epoch =
-            Some(AwaitedEpoch { caller, epoch, reply, started_at: self.now.monotonic });
+        self.awaited_epoch = Some(AwaitedEpoch {
+            caller,
+            epoch,
+            reply,
+            started_at: self.now.monotonic,
+            unsealing_operator: None,
+        });
     }
 
     pub(super) fn answer_awaited_epoch(&mut self, actions: &mut Vec<Action>) {
@@ -278,6 +292,9 @@ impl Replica {
         if let Some(result) =
             awaited.find_answer(now, applied_epoch, self.get_readiness(), is_served_by_peers)
         {
+            if result.is_ok() && self.record_unseal() {
+                return;
+            }
             self.awaited_epoch = None;
             self.answer_caller(caller, result, actions);
         }

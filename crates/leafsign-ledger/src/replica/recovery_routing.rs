@@ -1,13 +1,14 @@
 //! Routes the operator's recoveries.
 
 use leafsign_protocol::Epoch;
-use leafsign_protocol::operator::{OperatorError, OperatorReply, RecoveryPlan};
+use leafsign_protocol::operator::{OperatorError, OperatorId, OperatorReply, RecoveryPlan};
 
-use super::messages::PeerStatus;
+use super::messages::{PeerStatus, Request};
 use super::recovery::{
     ColdStartContext, ColdStartEvent, CoordinatorCheck, MigrationRequest, NewEpoch, Recovery,
     awaits_claimed_replicas,
 };
+use super::requests::Proposer;
 use super::seal_cause::SealCause;
 use super::{Action, Phase, Replica};
 use crate::timing::STEP_TIMEOUT;
@@ -19,6 +20,7 @@ impl Replica {
         &mut self,
         caller: Caller,
         migration: MigrationRequest,
+        certificate: OperatorId,
         actions: &mut Vec<Action>,
     ) {
         let result = self.create_coordinator_check().verify_recovery();
@@ -26,7 +28,7 @@ impl Replica {
         let error = match result.map(|()| self.outage.get_own_seal_cause()) {
             Err(error) => error,
             Ok(Some(cause)) if cause.is_confirmable() => {
-                return self.confirm_history(caller, cause);
+                return self.confirm_history(caller, cause, certificate);
             }
             Ok(Some(SealCause::UpgradePending)) => {
                 return self.request_recovery(caller, Recovery::Migration(migration), actions);
@@ -37,7 +39,7 @@ impl Replica {
         self.answer_caller(caller, Err(error), actions);
     }
 
-    fn confirm_history(&mut self, caller: Caller, cause: SealCause) {
+    fn confirm_history(&mut self, caller: Caller, cause: SealCause, certificate: OperatorId) {
         if cause == SealCause::HeadsBehind {
             self.confirmations.accepted_commit_count =
                 self.create_node_report().map(|nodes| nodes.commit_count);
@@ -56,6 +58,19 @@ impl Replica {
             ..RecoveryPlan::default()
         };
         self.answer_when_serving(caller, epoch, OperatorReply::RecoveryPlan(Box::new(plan)));
+        if let Some(awaited) = &mut self.awaited_epoch {
+            awaited.unsealing_operator = Some(certificate);
+        }
+    }
+
+    /// Proposes the audit record of an unseal, which has no entry of its own. Call it once the ledger serves.
+    /// Returns whether the operator's reply must still wait for that record.
+    pub(super) fn record_unseal(&mut self) -> bool {
+        let certificate = self.awaited_epoch.as_mut().and_then(|it| it.unsealing_operator.take());
+        if let Some(certificate) = certificate.filter(|_| self.summary.header.has_version_6()) {
+            self.propose(Proposer::Replica, Request::RecordUnseal(certificate), None, STEP_TIMEOUT);
+        }
+        self.proposals.has_request(|request| matches!(request, Request::RecordUnseal(_)))
     }
 
     pub(super) fn request_recovery(

@@ -366,6 +366,9 @@ impl LedgerState {
                 self.recovery.lost_mark = self.recovery.lost_mark.max(Some(lost_mark));
                 self.record_action("ledger".into(), description, records)?;
             }
+            Decision::RecordUnseal { description } => {
+                self.record_action("operator".into(), description, records)?
+            }
             Decision::SetCoveredPosition(position) => {
                 self.recovery.covered_position = position;
             }

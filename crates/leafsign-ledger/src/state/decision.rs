@@ -210,6 +210,10 @@ pub enum Decision {
         suspect_keys: Vec<KeyIndex>,
         description: String,
     },
+    /// Only adds an operator's record to the audit log. Since cluster version 6.
+    RecordUnseal {
+        description: String,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
@@ -599,6 +603,7 @@ impl Decision {
             Self::SetSectors(_) | Self::SetReplicaChanges { .. } => 5,
             Self::AbandonGeneration(_) | Self::SetAbsentSeedIds(_) => 6,
             Self::SetCommitGaps(_) | Self::SetUnreadStores(_) | Self::SuspectKeys { .. } => 6,
+            Self::RecordUnseal { .. } => 6,
         }
     }
 

@@ -119,6 +119,16 @@ impl LedgerState {
         mask == 0 && (is_spent || key.is_retired())
     }
 
+    /// Returns the unchecked slices whose hashes can be in a signature.
+    pub fn list_leased_unchecked_slices(&self) -> std::collections::BTreeSet<SliceId> {
+        let trees = self.leaf_hashes.unchecked.keys();
+        let slices = trees.filter_map(|tree| self.leaf_hashes.find_unchecked(*tree)).flatten();
+        let is_leased = |slice: &SliceId| {
+            self.get_slice_leaves(*slice).start < self.get_key(slice.key_index).leaves.frontier
+        };
+        slices.filter(is_leased).collect()
+    }
+
     pub fn get_slice_leaves(&self, slice: SliceId) -> Range<u64> {
         let key = self.get_key(slice.key_index);
         let len = key.get_tree_len() / u64::from(key.get_layout().get_slice_count());

@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use leafsign_lms::{Checkpoints, Subtree};
+use leafsign_protocol::operator::OperatorReply;
 use leafsign_protocol::{Slot, TreeId, encode, is_mutant};
 use rayon::prelude::*;
 
-use super::jobs::{Job, JobContext, JobOutput, JobQueueKind};
+use super::jobs::{Caller, Job, JobContext, JobOutput, JobQueueKind};
 use super::leaf_output::{LeafOutput, SliceCheck};
 use super::slice_reader::SliceReader;
 use super::stored_tree::StoredTree;
@@ -41,6 +42,8 @@ pub enum LeafTask {
     ReviewTree(TreeId),
     /// Reads a slice for a peer.
     Read { peer: Slot, slice: SliceId },
+    /// Reads a slice, with the offset of its roots, for a backup of the state with `install_count`.
+    Export { install_count: u64, caller: Caller, slice: SliceId },
     /// Writes a peer's slice, if it has the committed roots.
     Store { slice: SliceId, leaf_hashes: Bytes },
 }
@@ -49,9 +52,11 @@ impl LeafTask {
     pub fn get_queue_kind(&self) -> JobQueueKind {
         match self {
             Self::Check { .. } => JobQueueKind::Idle,
-            Self::Review { .. } | Self::ReviewTree(_) | Self::Read { .. } | Self::Store { .. } => {
-                JobQueueKind::Export
-            }
+            Self::Review { .. }
+            | Self::ReviewTree(_)
+            | Self::Read { .. }
+            | Self::Export { .. }
+            | Self::Store { .. } => JobQueueKind::Export,
         }
     }
 
@@ -76,6 +81,16 @@ impl LeafTask {
                 Self::Read { peer, slice } => {
                     let leaf_hashes = read_file(&state, context, slice)?.unwrap_or_default();
                     LeafOutput::Read { peer, slice, leaf_hashes: leaf_hashes.into() }
+                }
+                Self::Export { install_count, caller, slice } => {
+                    let get_offset = |reader: SliceReader<'_>| {
+                        Ok(reader.get_address(slice.slice_index)?.slice_offset)
+                    };
+                    let saved = access_slice(&state, context, slice, get_offset)?
+                        .zip(read_file(&state, context, slice)?);
+                    let result =
+                        Ok(OperatorReply::Chunk(saved.map(|it| encode(&it)).unwrap_or_default()));
+                    return Ok(JobOutput::Answer { install_count, caller, result });
                 }
                 Self::Store { slice, leaf_hashes } => {
                     store_slice(&state, context, slice, leaf_hashes)?;

@@ -75,6 +75,17 @@ impl World {
             };
             backup.append_archive(&records).expect("a replica returns whole records");
         }
+        let slices = match backup.select_slices(&checkpoint) {
+            // A simulated later release has a cluster version that this build's backups do not decode.
+            Err(leafsign_ledger::ReplicaError::UnsupportedVersion { .. }) => Vec::new(),
+            result => result.expect("the state decodes"),
+        };
+        for (slice, request) in slices {
+            let Ok(OperatorReply::Chunk(reply)) = self.call_replica(slot, request)? else {
+                return Ok(false);
+            };
+            backup.write_slice(slice, &reply).expect("the backup is writable");
+        }
         backup.commit_checkpoint(&checkpoint).expect("the checkpoint continues the backup");
         self.operator.backups.push(directory);
         self.checker.count_event("backups");

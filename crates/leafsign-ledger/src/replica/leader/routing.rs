@@ -280,6 +280,14 @@ impl Leader {
                 entry.decide(Decision::RecordBackup { index, wall_time_ms });
                 entry.answer(origin, Answer::Operator(Ok(())));
             }
+            Request::RecordUnseal(certificate) => {
+                let description = format!(
+                    "recover --nothing-lost, with the certificate of serial number {}",
+                    certificate.id.serial_number
+                );
+                entry.decide(Decision::RecordUnseal { description });
+                entry.answer(origin, Answer::Operator(Ok(())));
+            }
             Request::ChangeAdminTokens { operation_id, change, .. } => match change {
                 AdminTokenChange::RevokeAll => {
                     self.revocations.revoke_all_tokens(entry, origin, operation_id)

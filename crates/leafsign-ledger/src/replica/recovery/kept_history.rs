@@ -83,6 +83,7 @@ impl KeptHistory {
             }
             Decision::StartEpoch(start) => start.description,
             Decision::AcceptLostRecords { description, .. }
+            | Decision::RecordUnseal { description }
             | Decision::SetReplicaChanges { description, .. } => description,
             Decision::AbandonGeneration(number) => format!("abandon generation {number}"),
             Decision::AnchorPrefix(_) => "anchor the records from before release 0.4.0".into(),

@@ -111,6 +111,10 @@ impl ProposalTracker {
         !self.pending.is_empty()
     }
 
+    pub fn has_request(&self, is_match: impl Fn(&Request) -> bool) -> bool {
+        self.pending.values().any(|pending| is_match(&pending.request))
+    }
+
     pub fn has_room(&self) -> bool {
         self.pending_bytes < MAX_PENDING_BYTES
     }

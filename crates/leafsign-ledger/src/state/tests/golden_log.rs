@@ -283,6 +283,7 @@ fn create_log() -> Vec<Entry> {
     fixture.apply_valid([
         Decision::SetUnreadStores(stores.into()),
         Decision::SuspectKeys { lost_mark, suspect_keys, description: "suspect".into() },
+        Decision::RecordUnseal { description: "unseal".into() },
     ]);
     fixture.apply_each_control_event();
     fixture.entries

@@ -71,10 +71,9 @@ fn answers_the_retries_of_faulty_trees_without_any_file() {
     });
 }
 
-/// The leader has no idle core for its checks, so the backup lacks the faulty builder's hashes.
+/// The leader has no idle core for its checks, so the archive lacks the faulty builder's hashes.
 #[test]
-#[should_panic(expected = "known issue: a retry in a faulty tree fails after a restore")]
-fn known_issue_answers_retries_in_a_faulty_tree_that_was_unchecked_in_the_backup() {
+fn answers_retries_in_a_faulty_tree_that_was_unchecked_in_the_backup() {
     assert_passes(&create_checkpointing_settings(), |world| {
         let (slots, workers) = (world.list_slots(), StalledWorkers::IdleJobs);
         world.inject_fault(Fault::StallWorkers { slots, workers, duration_ms: FAULT_DURATION_MS });
@@ -88,7 +87,7 @@ fn known_issue_answers_retries_in_a_faulty_tree_that_was_unchecked_in_the_backup
             let answer = world.call_signer(0, request.clone(), 10_000)?;
             assert!(
                 matches!(answer, Some(Answer::Signature(..))),
-                "known issue: a retry in a faulty tree fails after a restore: {answer:?}"
+                "a retry fails after the restore: {answer:?}"
             );
         }
         Ok(())

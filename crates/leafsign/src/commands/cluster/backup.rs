@@ -284,6 +284,10 @@ impl BackupJob<'_> {
                 never = source.renew_export(checkpoint.mark) => never,
             }
         }
+        for (slice, request) in self.access_backup(|backup| backup.select_slices(&checkpoint))? {
+            let reply = source.fetch_chunk(request).await.map_err(BackupError::Transient)?;
+            self.access_backup(|backup| backup.write_slice(slice, &reply))?;
+        }
         let number = self.access_backup(|backup| backup.commit_checkpoint(&checkpoint))?;
         self.known_damage = self.access_backup(|backup| Ok(backup.take_damage()))?;
         if let Some(piece) = self.known_damage.pieces.first() {
@@ -618,6 +622,10 @@ impl ReplicaSource<'_> {
         }
     }
 
+    async fn fetch_chunk(&self, request: OperatorRequest) -> anyhow::Result<Bytes> {
+        expect_reply!(self.operator.call_replica(self.slot, request).await?, Chunk)
+    }
+
     /// Warns and returns `None` unless the replica supplies the hashes that the ledger has logged.
     async fn fetch_block_hashes(&self, mark: Mark, prefix: &LoggedPrefix) -> Option<BlockHashes> {
         let range = 0..prefix.layout.get_hashes_len() as u64;
@@ -660,10 +668,9 @@ impl ReplicaSource<'_> {
 
 impl Source for ReplicaSource<'_> {
     async fn read_chunk(&self, request: ChunkRequest) -> Result<Bytes, String> {
-        let result =
-            self.operator.call_replica(self.slot, OperatorRequest::ReadChunk(request)).await;
-        let reply = result.map_err(|error| error.to_string())?;
-        expect_reply!(reply, Chunk).map_err(|error| error.to_string())
+        self.fetch_chunk(OperatorRequest::ReadChunk(request))
+            .await
+            .map_err(|error| error.to_string())
     }
 
     async fn verify_archive(&self, checkpoint: Mark, offset: u64, end: u64) -> Option<Bytes> {

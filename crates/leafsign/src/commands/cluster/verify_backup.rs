@@ -58,11 +58,17 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
             errors.len()
         );
     }
+    for name in backup.list_damaged_slices(&restore_point).with_context(|| location.to_string())? {
+        eprintln!(
+            "warning: {name} is missing or damaged. If a signer has built that slice wrongly, some of its \
+             retries fail after a restore. Delete the object, and a later restore point gets it again"
+        );
+    }
     let damaged_parts = backup.list_damaged_index_parts().with_context(|| location.to_string())?;
     if let Some(name) = damaged_parts.first() {
         bail!(
             "restore point {number} of {location} is intact, but {} parts of the copy of the index are \
-             damaged, such as {name}; delete them, and start `leafsign cluster backup` again",
+             damaged or missing, such as {name}; delete the damaged ones, and start `leafsign cluster backup` again",
             damaged_parts.len()
         );
     }

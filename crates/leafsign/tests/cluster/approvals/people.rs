@@ -112,16 +112,12 @@ fn an_approver_finds_the_signatures_of_only_the_keys_that_its_team_approves() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the audit log has no record of the unseal")]
-fn known_issue_audit_log_names_the_operator_who_unseals_the_ledger() {
+fn audit_log_names_the_operator_who_unseals_the_ledger() {
     let cluster = ReleaseCluster::start();
-    let count_records = || cluster.run_shell("leafsign audit search").lines().count();
-    let earlier_count = count_records();
     cluster.restart_all_nodes();
-    assert!(
-        count_records() > earlier_count,
-        "known issue: the audit log has no record of the unseal"
-    );
+    let records = cluster.run_shell("leafsign audit search");
+    let action = "recover --nothing-lost, with the certificate of serial number";
+    assert_eq!(records.matches(action).count(), 1, "{records}");
 }
 
 #[test]
