@@ -5,27 +5,12 @@
 
 use leafsign_protocol::operator::{Checkpoint, OperatorRequest};
 use leafsign_protocol::{TreeId, decode, encode};
-use serde::{Deserialize, Serialize};
 
 use super::keys::decode_state;
-use super::manifest::{Hash, LEAVES_PREFIX, compute_hash};
+use super::manifest::{SavedSlice, compute_hash};
 use super::{Backup, RestorePoint, Result};
-use crate::state::{KeyIndex, SliceId};
+use crate::state::SliceId;
 use crate::storage::Archive;
-
-/// An object with a replica's reply to [`OperatorRequest::ReadLeafHashes`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct SavedSlice {
-    slice: SliceId,
-    hash: Hash,
-}
-
-impl SavedSlice {
-    pub fn get_name(&self) -> String {
-        let SliceId { key_index: KeyIndex(key_index), tree_index, slice_index } = self.slice;
-        format!("{LEAVES_PREFIX}{key_index}-{tree_index}-{slice_index}-{}", hex::encode(self.hash))
-    }
-}
 
 impl Backup {
     /// Gives the next restore point the slices of `checkpoint` that the latest one has. Returns the others, each

@@ -9,6 +9,7 @@ use leafsign_protocol::{Appended, LogPosition, Mark, decode, encode};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use crate::state::{KeyIndex, SliceId};
 use crate::storage::{Result, StorageError, decode_document, encode_document};
 
 pub const RECORDS_PREFIX: &str = "archive-";
@@ -44,7 +45,7 @@ pub struct RestorePoint {
     /// The `--keep-days` of its run. Release 0.5.0 recorded none.
     pub(super) retained_day_count: Appended<Option<u32>>,
     /// A restore works without them, and release 0.5.0 ignores them.
-    pub(super) slices: Appended<Vec<super::leaf_hashes::SavedSlice>>,
+    pub(super) slices: Appended<Vec<SavedSlice>>,
 }
 
 /// The comparison of the unanchored prefix with its logged hashes. Only a new anchor needs another.
@@ -65,6 +66,20 @@ pub struct Piece {
     start: u64,
     end: u64,
     hash: Hash,
+}
+
+/// An object with a replica's reply to `ReadLeafHashes`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct SavedSlice {
+    pub slice: SliceId,
+    pub hash: Hash,
+}
+
+impl SavedSlice {
+    pub fn get_name(&self) -> String {
+        let SliceId { key_index: KeyIndex(key_index), tree_index, slice_index } = self.slice;
+        format!("{LEAVES_PREFIX}{key_index}-{tree_index}-{slice_index}-{}", hex::encode(self.hash))
+    }
 }
 
 impl RestorePoint {

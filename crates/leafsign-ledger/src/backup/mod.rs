@@ -33,13 +33,12 @@ use leafsign_protocol::{Appended, Mark};
 use self::checkpoint::{decode_checkpoint, encode_checkpoint};
 pub use self::history::attach_backup;
 pub use self::index::IndexCopy;
-use self::leaf_hashes::SavedSlice;
-use self::manifest::PrefixComparison;
 use self::manifest::{
     CHECKPOINT_PREFIX, MANIFEST_PREFIX, compute_hash, format_listing_start, is_own_name,
     matches_name, parse_number,
 };
 pub use self::manifest::{Page, Piece, RestorePoint};
+use self::manifest::{PrefixComparison, SavedSlice};
 use self::pages::{PAGE_SEGMENT_COUNT, PageCache};
 use self::placeholders::add_placeholder_ranges;
 pub use self::prefix::LoggedPrefix;

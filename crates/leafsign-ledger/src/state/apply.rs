@@ -161,6 +161,14 @@ impl LedgerState {
         }
     }
 
+    fn suspect_keys(&mut self, key_indexes: Vec<KeyIndex>) -> Result<(), CheckFailure> {
+        for key_index in key_indexes {
+            let key = self.get_key_mut(key_index)?;
+            (key.is_frozen, key.is_reuse_suspected) = (true, true);
+        }
+        Ok(())
+    }
+
     fn check_version(&self, min_version: u32) -> Result<(), CheckFailure> {
         ensure(self.header.cluster_version >= min_version, CheckFailure::UnknownSubject)
     }

@@ -6,8 +6,6 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::check::CheckFailure;
-use super::{KeyIndex, LedgerState};
 use crate::reservations::{StoreRecord, compute_store_id};
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
@@ -51,16 +49,6 @@ impl UnreadStores {
     pub fn finish_store(&mut self, store_id: u64) {
         self.urls.retain(|url| compute_store_id(url) != store_id);
         self.finished_ids.insert(store_id);
-    }
-}
-
-impl LedgerState {
-    pub(super) fn suspect_keys(&mut self, key_indexes: Vec<KeyIndex>) -> Result<(), CheckFailure> {
-        for key_index in key_indexes {
-            let key = self.get_key_mut(key_index)?;
-            (key.is_frozen, key.is_reuse_suspected) = (true, true);
-        }
-        Ok(())
     }
 }
 

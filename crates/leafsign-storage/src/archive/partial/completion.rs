@@ -1,11 +1,10 @@
 //! Completes a stopped partial archive from other directories, if no running replica can be its source.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use rangemap::RangeSet;
 
-use super::record_merge::{Piece, merge_records};
+use super::record_merge::{Piece, RecordSource, merge_records};
 use crate::archive::checksums::Checksums;
 use crate::archive::frame::{get_frame_len, is_anchored_frame};
 use crate::archive::record::{
@@ -15,18 +14,12 @@ use crate::archive::remote::request::FileId;
 use crate::archive::segment_names::format_file_name;
 use crate::archive::segments::Segments;
 use crate::error::ensure_argument;
-use crate::{Archive, FileSystem, Result};
+use crate::{Archive, Result};
 
 /// Each placeholder must fit in a reply to a peer.
 const MAX_PLACEHOLDER_LEN: u64 = 1 << 20;
 /// Holds a whole record, beside a part of another.
 const SEARCH_LEN: u64 = 2 * MAX_COPY_LEN as u64;
-
-/// Another data directory, whose first `len` bytes of records are committed. It is only read.
-pub struct RecordSource {
-    pub file_system: Arc<dyn FileSystem>,
-    pub len: u64,
-}
 
 /// The bytes of the segments that a partial archive has not fetched.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]

@@ -19,5 +19,6 @@ mod fetching;
 mod record_merge;
 mod serving;
 
-pub use self::completion::{Completion, RecordSource};
+pub use self::completion::Completion;
 pub use self::fetching::{FetchLimits, PartialCopy};
+pub use self::record_merge::RecordSource;

@@ -1,9 +1,8 @@
 //! Merges the valid records of several directories of one history, in the order of their offsets.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use super::completion::RecordSource;
-use crate::Result;
 use crate::archive::frame::is_anchored_frame;
 use crate::archive::record::{
     ArchiveRecord, LostRequests, MAX_COPY_LEN, is_placeholder_frame, parse_records_at,
@@ -12,9 +11,16 @@ use crate::archive::record::{
 use crate::archive::remote::request::FileId;
 use crate::archive::segment_names::{FILE_HEADER_LEN, format_file_name};
 use crate::file_system::blocks::read_readable_blocks;
+use crate::{FileSystem, Result};
 
 /// The records that start in this many bytes are merged from one read of each directory.
 const WINDOW_LEN: u64 = 4 * MAX_COPY_LEN as u64;
+
+/// Another data directory, whose first `len` bytes of records are committed. It is only read.
+pub struct RecordSource {
+    pub file_system: Arc<dyn FileSystem>,
+    pub len: u64,
+}
 
 /// The pieces of one merge cover its range without an overlap.
 pub enum Piece<'a> {
