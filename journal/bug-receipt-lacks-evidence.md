@@ -13,7 +13,7 @@
 
 A receipt has each key's IDs in the store records. The command sends those of all receipts with the request, and the restore records the unknown ones as lost keys. The existing check of imports then refuses their seeds.
 
-The IDs come from a checkpoint after the restore. The plan could have carried them, but with 100,000 keys it already fills most of one frame.
+The plan carries the IDs of up to 10,000 keys. With 100,000 it already fills most of one frame, so the command then reads them from a checkpoint. A first version always did that, but a partial copy serves no checkpoint.
 
 The coordinator refuses a number whose claim a replica has seen, unless the configured stores show it. That alone would rarely help: other stores need a restart, and a replica keeps its vote only in its head. So the command also notes the stores in a claim file, before its first claim.
 
@@ -21,7 +21,7 @@ The coordinator refuses a number whose claim a replica has seen, unless the conf
 
 ## Cost
 
-`recover --restored` fetches one checkpoint after it has printed its result. A later restore of older data asks to accept the loss of those keys again.
+A later restore of older data asks to accept the loss of those keys again.
 
 ## Tests
 

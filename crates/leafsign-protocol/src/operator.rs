@@ -267,7 +267,7 @@ pub struct RestoreRequest {
 /// A key that the receipt of an earlier restore lists, with its IDs in the store records.
 #[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub struct ReceiptKey {
-    /// Empty if the data has a key with that name.
+    /// In a request, it is empty if the data has a key with that name.
     pub name: String,
     pub ceiling_id: [u8; 7],
     pub seed_id: [u8; 8],
@@ -343,6 +343,8 @@ pub struct RecoveryPlan {
     pub dropped: Appended<DroppedEntries>,
     /// Identify the stores that a restore claims.
     pub store_ids: Appended<std::collections::BTreeSet<u64>>,
+    /// The keys of `losses`, unless they would not fit into one frame.
+    pub receipt_keys: Appended<Vec<ReceiptKey>>,
 }
 
 /// The last entries of a log, which a restore drops because nothing shows their commit.

@@ -1,13 +1,14 @@
 //! Where an imported key starts, and why an import is refused (G4).
 
 use leafsign_lms::KeyParams;
+use leafsign_protocol::operator::ReceiptKey;
 use leafsign_protocol::{Refusal, Sectors, is_mutant};
 
 use super::check::{ApplyError, CheckFailure, ensure};
 use super::decision::NewKey;
 use super::records::Records;
 use super::{LedgerState, SectorState};
-use crate::reservations::SeedId;
+use crate::reservations::{CeilingId, SeedId};
 
 impl LedgerState {
     /// Returns the leaf at which a key starts whose leaves below `first_unused_leaf` may have signed.
@@ -69,6 +70,17 @@ impl LedgerState {
             )),
             false => Ok(()),
         }
+    }
+
+    /// Returns what a receipt needs of each key, so that a later generation refuses to import its seed.
+    pub fn list_receipt_keys(&self) -> impl Iterator<Item = ReceiptKey> {
+        self.keys.iter().map(|key| &key.identity).filter_map(|identity| {
+            Some(ReceiptKey {
+                name: identity.name.to_string(),
+                ceiling_id: CeilingId::from_public_key(&identity.public_key).0,
+                seed_id: SeedId::from_public_key(&identity.public_key)?.0,
+            })
+        })
     }
 
     /// Adds a frozen key. Its ceiling stays 0, since the stores do not hold the key yet (S1).

@@ -29,6 +29,9 @@ use crate::state::{
 /// The first cluster version whose state keeps the evidence of a rollback across restores.
 const EVIDENCE_VERSION: u32 = 6;
 
+/// A plan must fit into one frame. With more keys, the command reads their IDs from a checkpoint.
+const MAX_PLANNED_RECEIPT_KEY_COUNT: usize = 10_000;
+
 /// Shows that no other history uses a leaf of the epoch's generation at or above these ceilings.
 /// Only the checks of the stores, and those of a new generation, construct it.
 pub struct LeafLimits {
@@ -261,6 +264,10 @@ pub fn plan_restore(
     draft.description = RecoveryPlan {
         is_restore: Appended(true),
         origin: Appended(state.header.origin),
+        receipt_keys: Appended(match skips.len() <= MAX_PLANNED_RECEIPT_KEY_COUNT {
+            true => state.list_receipt_keys().collect(),
+            false => Vec::new(),
+        }),
         store_ids: Appended(compute_store_ids(&input.config.reservation_stores)),
         held_keys: Appended(
             (skips.iter().filter(|skip| skip.is_held(epoch.get_generation())))

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use leafsign_ledger::reservations::{CeilingId, SeedId};
 use leafsign_ledger::state::{CLUSTER_VERSION, LedgerState};
 use leafsign_protocol::Epoch;
 use leafsign_protocol::operator::{ReceiptKey, RecoveryPlan};
@@ -33,7 +32,7 @@ pub struct Receipt {
     /// Sorted. Release 0.5.0 wrote none.
     #[serde(default)]
     key_names: Vec<String>,
-    /// By name, the [`CeilingId`] and the [`SeedId`] in hexadecimal. Both are parts of public values.
+    /// By name, the two IDs of a [`ReceiptKey`] in hexadecimal. Both are parts of public values.
     #[serde(default)]
     key_ids: BTreeMap<String, String>,
 }
@@ -90,17 +89,14 @@ impl Receipt {
         let slot = operator.wait_for_ready_replica().await?;
         let checkpoint = fetch_checkpoint(operator, slot).await?;
         let state = LedgerState::decode(&checkpoint.state, CLUSTER_VERSION)?;
-        let identities = state.keys.iter().map(|key| &key.identity);
-        let key_ids = identities.filter_map(|identity| {
-            let ceiling_id = CeilingId::from_public_key(&identity.public_key);
-            let seed_id = SeedId::from_public_key(&identity.public_key)?;
-            Some((identity.name.to_string(), hex::encode([&ceiling_id.0[..], &seed_id.0].concat())))
-        });
-        let key_ids = BTreeMap::from_iter(key_ids);
-        Ok(Self {
-            key_ids: key_ids.clone(),
-            ..Self::new(origin, epoch, key_ids.into_keys().collect())
-        })
+        let names = state.keys.iter().map(|key| key.identity.name.to_string());
+        Ok(Self::new(origin, epoch, names.collect()).with_key_ids(state.list_receipt_keys()))
+    }
+
+    pub fn with_key_ids(self, keys: impl IntoIterator<Item = ReceiptKey>) -> Self {
+        let format_ids =
+            |key: ReceiptKey| (key.name, hex::encode([&key.ceiling_id[..], &key.seed_id].concat()));
+        Self { key_ids: keys.into_iter().map(format_ids).collect(), ..self }
     }
 
     /// Returns the keys of every receipt in `directory`, except those that `plan` names as missing.

@@ -320,7 +320,9 @@ async fn recover_restored(
     }
     // A run that ends before this point can be repeated with its generation.
     let key_names = plan.losses.iter().map(|loss| loss.name.clone()).collect();
-    let receipt_path = save_receipt(args, plan.epoch, &Receipt::new(origin, plan.epoch, key_names));
+    let receipt =
+        Receipt::new(origin, plan.epoch, key_names).with_key_ids(plan.receipt_keys.0.clone());
+    let receipt_path = save_receipt(args, plan.epoch, &receipt);
     if check_generation_has_no_receipt(args, origin).is_err() {
         claim_file.into_iter().for_each(ClaimFile::remove_file);
     }
@@ -333,7 +335,9 @@ async fn recover_restored(
     document["receipt_file"] = receipt_path.to_string_lossy().into();
     document["admin_token"] = admin_token.into();
     let result = print_result(options, &document, |_| text);
-    complete_receipt(args, operator, origin, plan.epoch).await;
+    if plan.receipt_keys.0.len() < plan.losses.len() {
+        complete_receipt(args, operator, origin, plan.epoch).await;
+    }
     result
 }
 
