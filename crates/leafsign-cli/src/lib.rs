@@ -35,6 +35,7 @@ mod program;
 mod redaction;
 mod sign_approvals;
 mod sign_jobs;
+mod signals;
 pub mod time;
 pub mod tokens;
 

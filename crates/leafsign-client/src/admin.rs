@@ -1,7 +1,7 @@
 //! Keys, teams and tokens.
 
 mod approvals;
-mod own_token;
+pub(crate) mod own_token;
 
 use std::time::Duration;
 

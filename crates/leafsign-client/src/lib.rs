@@ -50,6 +50,7 @@ use http::HeaderValue;
 use leafsign_protocol::{Attributes, TokenHash};
 use parking_lot::Mutex;
 
+pub use admin::own_token::SuccessorToken;
 pub use audit::{AuditPages, EncodedAuditPage};
 pub use batch::BatchRequest;
 pub use config::{ClientConfig, TOKEN_VARIABLE};

@@ -1,5 +1,8 @@
 //! `leafsign token`: bearer tokens of teams and admins.
 
+mod rotation;
+
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use leafsign_client::Client;
@@ -30,7 +33,11 @@ pub enum Action {
     /// Show the team, the role and the owner of the token in use
     Status,
     /// Revoke the token in use, and print one with the same role, owner, label and expiry
-    Rotate,
+    Rotate {
+        /// Save the new token in this new file before the old one is revoked, and do not print it
+        #[arg(long, short, value_name = "FILE")]
+        output: Option<PathBuf>,
+    },
     /// List a team's tokens, without their secrets
     List { team: String },
     /// Revoke a token on every signer
@@ -69,11 +76,7 @@ pub async fn run(
             let list = TokenList { tokens: vec![token.clone()], next: None };
             format!("team {}\n{}", token.team, format_tokens(&list))
         }),
-        Action::Rotate => print_result(options, &client.rotate_own_token().await?, |token| {
-            let expiry = format_expiry(token.expires_at_ms);
-            eprintln!("revoked the old token, and created token {}; expires: {expiry}", token.id);
-            token.token.clone()
-        }),
+        Action::Rotate { output } => rotation::rotate_token(client, output.as_deref(), options).await,
         Action::RevokeSelf => {
             client.revoke_own_token().await?;
             print_result(options, &json!({ "revoked": true }), |_| "revoked the token".into())

@@ -36,21 +36,49 @@ pub fn is_unlinked(file: &File) -> std::io::Result<bool> {
     Ok(file.metadata()?.nlink() == 0)
 }
 
-/// Fails if the reader closes the pipe `file` with unread bytes. Returns at once for any other file.
-pub fn wait_until_pipe_is_empty(file: &File) -> std::io::Result<()> {
+/// Fails if the reader closes the pipe or socket `file` with unread bytes. Returns at once for any other
+/// file.
+pub fn wait_until_output_is_read(file: &File) -> std::io::Result<()> {
     use rustix::event::{PollFd, PollFlags, Timespec, poll};
     const INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
-    let (is_pipe, mut is_closed) = (file.metadata()?.file_type().is_fifo(), false);
-    while is_pipe && rustix::io::ioctl_fionread(file)? > 0 {
+    // No event reports an empty buffer, and those of a closed reader need no flag.
+    let poll_events = |timeout: &Timespec| {
+        let mut descriptors = [PollFd::new(file, PollFlags::empty())];
+        rustix::io::retry_on_intr(|| poll(&mut descriptors, Some(timeout)))?;
+        std::io::Result::Ok(descriptors[0].revents())
+    };
+    let create_error =
+        || std::io::Error::other("the reader has closed its end before the last records");
+    let (file_type, mut is_closed) = (file.metadata()?.file_type(), false);
+    while (file_type.is_fifo() && rustix::io::ioctl_fionread(file)? > 0)
+        || (file_type.is_socket() && has_queued_output(file)?)
+    {
         if is_closed {
-            return Err(std::io::Error::other(
-                "the reader has closed the pipe before its last records",
-            ));
+            return Err(create_error());
         }
-        // No event reports an empty pipe, and that of a closed one needs no flag.
-        is_closed = poll(&mut [PollFd::new(file, PollFlags::empty())], Some(&INTERVAL)) == Ok(1);
+        is_closed = !poll_events(&INTERVAL)?.is_empty();
     }
-    Ok(())
+    // Closing a socket also empties the writer's queue, but first sets the writer's error.
+    match file_type.is_socket() && poll_events(&Timespec::default())?.contains(PollFlags::ERR) {
+        true => Err(create_error()),
+        false => Ok(()),
+    }
+}
+
+/// Returns whether a Unix socket has unread bytes, or a TCP socket has unacknowledged ones.
+#[cfg(target_os = "linux")]
+fn has_queued_output(socket: &File) -> std::io::Result<bool> {
+    use nix::libc::{self, SK_MEMINFO_WMEM_ALLOC, SK_MEMINFO_WMEM_QUEUED};
+    use nix::{getsockopt_impl, sockopt_impl};
+    type Counters = [u32; SK_MEMINFO_WMEM_QUEUED as usize + 1];
+    sockopt_impl!(MemoryInfo, GetOnly, libc::SOL_SOCKET, libc::SO_MEMINFO, Counters);
+    let counters = nix::sys::socket::getsockopt(socket, MemoryInfo)?;
+    Ok([SK_MEMINFO_WMEM_ALLOC, SK_MEMINFO_WMEM_QUEUED].iter().any(|it| counters[*it as usize] > 0))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn has_queued_output(_socket: &File) -> std::io::Result<bool> {
+    Ok(false)
 }
 
 /// Does not open `path`.

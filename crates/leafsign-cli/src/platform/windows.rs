@@ -29,7 +29,7 @@ pub fn is_unlinked(_file: &File) -> std::io::Result<bool> {
 }
 
 /// The standard library cannot count the unread bytes of a pipe.
-pub fn wait_until_pipe_is_empty(_file: &File) -> std::io::Result<()> {
+pub fn wait_until_output_is_read(_file: &File) -> std::io::Result<()> {
     Ok(())
 }
 

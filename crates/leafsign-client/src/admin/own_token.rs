@@ -16,6 +16,15 @@ use crate::{Client, Error};
 
 const TOKEN_PATH: &str = "/v1/me/token";
 
+/// The secret of a rotation's new token. It exists before the request, so that its holder can save it.
+pub struct SuccessorToken([u8; 32]);
+
+impl SuccessorToken {
+    pub fn format_token(&self) -> String {
+        format_token(&self.0)
+    }
+}
+
 impl Client {
     /// Returns the public ID of this client's token.
     pub fn get_token_id(&self) -> String {
@@ -27,14 +36,19 @@ impl Client {
         self.get_json("/v1/me".into(), Duration::ZERO).await
     }
 
-    /// Revokes this client's token, and returns one with the same role, owner, label and expiry.
-    pub async fn rotate_own_token(&self) -> Result<NewToken, Error> {
-        let secret = derive_secret(&rand::random(), &(self.token_hash, "rotation"));
-        let body = RotateTokenBody { secret: Some(hex::encode(secret)) };
+    /// Chooses the secret of a token that [`Self::rotate_own_token`] can create. Sends nothing.
+    pub fn generate_successor(&self) -> SuccessorToken {
+        SuccessorToken(derive_secret(&rand::random(), &(self.token_hash, "rotation")))
+    }
+
+    /// Revokes this client's token, and creates `successor` with the same role, owner, label and
+    /// expiry. Unless the error is [`Error::Refused`], the rotation may still take effect, so the
+    /// caller must keep both tokens.
+    pub async fn rotate_own_token(&self, successor: &SuccessorToken) -> Result<NewToken, Error> {
+        let body = RotateTokenBody { secret: Some(hex::encode(successor.0)) };
         match self.send_change(create_json_request(Method::POST, TOKEN_PATH.into(), &body)).await {
-            // The old token may be revoked, and only this process has the new one.
             Err(error @ Error::Unavailable { .. }) => {
-                let token = format_token(&secret);
+                let token = successor.format_token();
                 let status = self.with_token(&token)?.get_own_token().await.or(Err(error))?;
                 Ok(NewToken { id: status.id, token, expires_at_ms: status.expires_at_ms })
             }

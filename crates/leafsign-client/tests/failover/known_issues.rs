@@ -1,4 +1,4 @@
-//! Known issues of the token rotation and of the batch pipeline.
+//! Known issues of the batch pipeline.
 
 use std::time::{Duration, Instant};
 
@@ -31,21 +31,6 @@ async fn collect_results(mut pipeline: BatchPipeline, client: &Client) -> GroupR
         results.extend(next_results);
     }
     results
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: the error lacks the new token")]
-async fn known_issue_reports_the_new_token_after_a_rotation_with_an_unknown_outcome() {
-    let mut mocks = MockSigners::start(1, |request| match request.path.as_str() {
-        "/v1/time" => reply_with_json(json!({ "time_ms": 1234 })),
-        _ => Action::Refuse(ErrorCode::Unavailable),
-    })
-    .await;
-    mocks.config.timeout_ms = 3000;
-    let error = create_client(&mocks).rotate_own_token().await.err().unwrap();
-    let body: Value = serde_json::from_slice(&mocks.get_posts()[0].body).unwrap();
-    let secret = body["secret"].as_str().unwrap();
-    assert!(error.to_string().contains(secret), "known issue: the error lacks the new token");
 }
 
 #[tokio::test]

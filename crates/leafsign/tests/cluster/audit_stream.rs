@@ -164,18 +164,20 @@ fn stream_saves_no_cursor_for_records_that_are_still_in_a_pipe() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the cursor passes a record that is still in a socket")]
-fn known_issue_stream_saves_no_cursor_for_records_that_are_still_in_a_socket() {
+fn stream_saves_its_cursor_only_for_records_that_were_read_from_a_socket() {
     let recorded = RecordedCluster::start();
     let fixture = &recorded.fixture;
     fixture.run_shell(&format!("{TAIL} > /dev/null; leafsign team create unread"));
-    let (mut reader, writer) = UnixStream::pair().unwrap();
-    let mut tail = fixture.create_shell(TAIL).stdout(OwnedFd::from(writer)).spawn().unwrap();
+    let start_tail = || {
+        let (reader, writer) = UnixStream::pair().unwrap();
+        (reader, fixture.create_shell(TAIL).stdout(OwnedFd::from(writer)).spawn().unwrap())
+    };
+    let (mut reader, mut tail) = start_tail();
     reader.read_exact(&mut [0]).unwrap();
     drop(reader);
-    tail.wait().unwrap();
-    assert!(
-        fixture.run_shell(TAIL).contains("unread"),
-        "known issue: the cursor passes a record that is still in a socket"
-    );
+    assert_eq!(tail.wait().unwrap().code(), Some(1));
+    let (reader, mut tail) = start_tail();
+    assert!(std::io::read_to_string(reader).unwrap().contains("unread"));
+    assert!(tail.wait().unwrap().success());
+    assert_eq!(fixture.run_shell(TAIL), "");
 }

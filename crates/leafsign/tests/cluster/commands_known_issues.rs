@@ -5,20 +5,6 @@ use leafsign_testkit::cluster::{Node, get_previous_binary, wait_until};
 use crate::signing_fixture::Fixture;
 
 #[test]
-#[should_panic(expected = "known issue: the caller has no valid token")]
-fn known_issue_keeps_a_token_if_the_rotation_cannot_write_its_output() {
-    let fixture = Fixture::start("h5w4");
-    fixture.run_shell("leafsign team create boot; leafsign token create boot > token");
-    let command = "LEAFSIGN_TOKEN=$(cat token) leafsign token";
-    let error = fixture.find_error(&format!("{command} rotate > /dev/full")).unwrap();
-    assert!(error.contains("No space left"), "{error}");
-    assert!(
-        error.contains("leafsign_") || fixture.is_successful(&format!("{command} status")),
-        "known issue: the caller has no valid token"
-    );
-}
-
-#[test]
 #[should_panic(expected = "known issue: an empty export is valid")]
 fn known_issue_refuses_an_empty_file_among_continued_exports() {
     let fixture = Fixture::start("h5w4");

@@ -73,6 +73,7 @@ mod six_replicas;
 mod store_addresses;
 mod store_certificates;
 mod token_ids;
+mod token_rotation;
 mod upgrade;
 mod verify_documents;
 mod witnesses;

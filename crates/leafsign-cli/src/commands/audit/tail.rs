@@ -6,14 +6,12 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
 use leafsign_client::{Client, Error};
 use leafsign_protocol::ErrorCode;
 use leafsign_protocol::audit::AuditPage;
-use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::task::spawn_blocking;
 
 use super::cursor::{AuditCursor, CursorFile, LogEnd, RestoreOptions};
@@ -24,10 +22,10 @@ use crate::audit_search::PagePipeline;
 use crate::connection::{find_error_code, load_client_config, run_on_runtime};
 use crate::login::ClientSource;
 use crate::output::reserve_standard_output;
+use crate::signals::StopSignals;
 
 /// Each poll is an entry of the ledger's log.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -52,25 +50,20 @@ struct Tail {
     cursor: Option<AuditCursor>,
     /// Whether the next request must check the cursor against the ledger's history first.
     needs_check: bool,
-    is_stopping: Arc<AtomicBool>,
+    signals: StopSignals,
 }
 
 pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
     reserve_standard_output(Path::new("-"));
     let source = ClientSource::new(load_client_config(options)?)?;
     let (file, cursor) = CursorFile::open(&args.cursor_file)?;
-    let is_stopping = Arc::<AtomicBool>::default();
-    for signal in [SIGINT, SIGTERM] {
-        // A second signal also ends a write that blocks.
-        signal_hook::flag::register_conditional_default(signal, is_stopping.clone())?;
-        signal_hook::flag::register(signal, is_stopping.clone())?;
-    }
+    let signals = StopSignals::register()?;
     let output = TailOutput::open().context("cannot write to standard output")?.into();
-    let mut tail = Tail { args, file: file.into(), output, cursor, needs_check: true, is_stopping };
+    let mut tail = Tail { args, file: file.into(), output, cursor, needs_check: true, signals };
     run_on_runtime(async {
         let mut is_waiting = false;
         loop {
-            let result = match tail.run_until_signal(source.get_client()).await {
+            let result = match tail.signals.run_until_signal(source.get_client()).await {
                 Some(Ok(client)) => tail.print_to_end(&client).await,
                 Some(Err(error)) => Err(error),
                 None => Err(Interrupted.into()),
@@ -87,7 +80,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
                 Ok(()) => {}
             }
             let delay = tokio::time::sleep(POLL_INTERVAL);
-            if !tail.args.follow || tail.run_until_signal(delay).await.is_none() {
+            if !tail.args.follow || tail.signals.run_until_signal(delay).await.is_none() {
                 return Ok(ExitCode::SUCCESS);
             }
         }
@@ -122,7 +115,7 @@ impl Tail {
     }
 
     async fn check_cursor(&mut self, client: &Client) -> anyhow::Result<()> {
-        let end = self.run_until_signal(LogEnd::fetch(client)).await.ok_or(Interrupted)??;
+        let end = self.signals.run_until_signal(LogEnd::fetch(client)).await.ok_or(Interrupted)??;
         let mut cursor = self.cursor.clone().unwrap_or_else(|| match self.args.from_end {
             true => AuditCursor::from_log_end(&end),
             false => AuditCursor::from_log_start(&end),
@@ -139,7 +132,7 @@ impl Tail {
         let mut last_offset = self.args.follow.then_some(u64::MAX);
         while last_offset.is_none_or(|offset| cursor.get_offset() < offset)
             && let Some((lines, page)) =
-                self.run_until_signal(pages.receive_page()).await.ok_or(Interrupted)??
+                self.signals.run_until_signal(pages.receive_page()).await.ok_or(Interrupted)??
         {
             let end = LogEnd::from_page(&page)?;
             if !cursor.is_in_history(&end.history) {
@@ -168,19 +161,6 @@ impl Tail {
             self.cursor = Some(spawn_blocking(write).await??);
         }
         Ok(())
-    }
-
-    async fn run_until_signal<T>(&self, future: impl Future<Output = T>) -> Option<T> {
-        let wait_for_signal = async {
-            while !self.is_stopping.load(Ordering::Relaxed) {
-                tokio::time::sleep(SIGNAL_POLL_INTERVAL).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = wait_for_signal => None,
-            output = future => Some(output),
-        }
     }
 }
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use crate::output::StandardOutput;
 use crate::platform::{
-    clone_standard_output, find_file_path, is_file_at, is_unlinked, wait_until_pipe_is_empty,
+    clone_standard_output, find_file_path, is_file_at, is_unlinked, wait_until_output_is_read,
 };
 
 /// A write of up to this length to a pipe is atomic, so a killed process leaves only whole lines.
@@ -35,11 +35,11 @@ impl TailOutput {
         Ok(output)
     }
 
-    /// Returns once `lines` are synced to a file that still has its name, or a pipe's reader has them.
+    /// Returns once `lines` are synced to a file that still has its name, or their reader has them.
     pub fn deliver_lines(&self, lines: &[u8]) -> io::Result<()> {
         write_lines(lines)?;
         if !self.is_regular_file {
-            return wait_until_pipe_is_empty(&self.file);
+            return wait_until_output_is_read(&self.file);
         }
         self.file.sync_data()?;
         // Log rotation may already have compressed a renamed file, and deletes it next.
