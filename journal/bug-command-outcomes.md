@@ -40,8 +40,6 @@ This one is [fixed](bug-status-is-not-the-outcome.md).
 
 ## Python reads no public key of a sealed ledger
 
-Restart all nodes. `key public` works, but `Client.get_public_key` fails with `ledger_sealed`. Control: no restart.
+Restart all nodes. `key public` works, but `Client.get_public_key` failed with `ledger_sealed`, since it read the key's status. It now calls `fetch_public_key`.
 
-`get_public_key` (`clients/python/src/client.rs`) reads the key's status. It should call `fetch_public_key`.
-
-**Test.** `known_issue_python_package_reads_a_public_key_of_a_sealed_ledger`
+**Test.** `python_package_reads_a_public_key_of_a_sealed_ledger`

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use leafsign_cli::formats::{
     PrehashOption, PublicKeyFormatOption, SignatureFormat, derive_message,
 };
-use leafsign_cli::profiles::{SignSettings, resolve_key};
+use leafsign_cli::profiles::{ResolvedKey, SignSettings, resolve_key};
 use leafsign_client::{ClientConfig, Error, Message, MessageFile};
-use leafsign_protocol::{Attributes, DeviceProfile};
+use leafsign_protocol::Attributes;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
@@ -73,8 +73,7 @@ type KeyReference = (String, Option<Vec<u8>>);
 #[pyclass(frozen)]
 pub struct Client {
     session: Mutex<Arc<Session>>,
-    /// The public key and the profile of each key. Once a key has signed, its defaults cannot change.
-    keys: Mutex<HashMap<KeyReference, (Bytes, Option<DeviceProfile>)>>,
+    keys: Mutex<HashMap<KeyReference, ResolvedKey>>,
 }
 
 #[pymethods]
@@ -121,10 +120,9 @@ impl Client {
         let format = format.map(|text| parse_choice("format", text)).transpose()?;
         let session = self.get_session()?;
         session.wait_for(py, async {
-            let (public_key, profile) =
-                resolve_key(&session.get_client().await?, key, None).await?;
-            let format = format.unwrap_or(PublicKeyFormatOption::from(profile));
-            Ok(format.encode_public_key(key, &public_key)?)
+            let info = session.get_client().await?.fetch_public_key(key).await?;
+            let format = format.unwrap_or(PublicKeyFormatOption::from(info.profile));
+            Ok(format.encode_public_key(key, &info.public_key)?)
         })
     }
 }
@@ -147,12 +145,15 @@ impl Client {
         let reference = (key.clone(), public_key.as_deref().map(parse_public_key).transpose()?);
         let session = self.get_session()?;
         let cached_key = self.keys.lock().get(&reference).cloned();
-        let (public_key, profile) = match cached_key {
-            Some(cached_key) => cached_key,
-            None => session.wait_for(py, async {
-                let client = session.get_client().await?;
-                let resolved_key = resolve_key(&client, &key, reference.1.clone()).await?;
-                Ok(self.keys.lock().entry(reference).or_insert(resolved_key).clone())
+        let ResolvedKey { public_key, profile, .. } = match cached_key {
+            Some(cached_key) if cached_key.has_final_defaults => cached_key,
+            cached_key => session.wait_for(py, async {
+                // The first public key stays pinned.
+                let pinned_key = cached_key.map(|it| it.public_key.into()).or(reference.1.clone());
+                let resolved_key =
+                    resolve_key(&session.get_client().await?, &key, pinned_key).await?;
+                self.keys.lock().insert(reference, resolved_key.clone());
+                Ok(resolved_key)
             })?,
         };
         let settings = SignSettings::new(prehash, format, profile);

@@ -10,8 +10,9 @@ mod stream;
 use std::ffi::OsString;
 
 use clap::ValueEnum;
-use leafsign_cli::formats::{Prehash, PrehashOption, convert_signature_to_hss, derive_message};
-use leafsign_formats::decode_signature;
+use leafsign_cli::formats::{
+    Prehash, PrehashOption, convert_signature_to_hss, derive_message, parse_signature,
+};
 use leafsign_lms::HssPublicKey;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -37,12 +38,26 @@ fn verify(
     let prehash: Option<Prehash> = parse_choice::<PrehashOption>("prehash", prehash)?.into();
     let public_key = parse_public_key(&public_key)?;
     let parsed_key = HssPublicKey::parse(&public_key).expect("decoding has parsed the key");
-    let signature = decode_signature(&signature)
-        .and_then(|signature| convert_signature_to_hss(signature, None, &parsed_key))
+    let parsed = parse_signature(&signature).map_err(create_signature_error)?;
+    let signature = convert_signature_to_hss(parsed.hss_signature, None, &parsed_key)
         .map_err(create_signature_error)?;
-    let verdict = py.detach(|| {
-        derive_message(&message.open()?, prehash)?.verify_signature(&public_key, &signature)
-    });
+    let message = message.open().map_err(convert_error)?;
+    let message = match parsed.signed_attributes {
+        None => py.detach(|| derive_message(&message, prehash)).map_err(convert_error)?,
+        Some(_) if prehash.is_some() => {
+            return Err(PyValueError::new_err("a CMS signature takes no prehash"));
+        }
+        Some((attributes, signed_digest)) => {
+            let digest = py.detach(|| Prehash::Sha256.compute_digest(&message));
+            if digest.map_err(convert_error)? != signed_digest {
+                return Err(create_signature_error(
+                    "the CMS signature has another message's digest",
+                ));
+            }
+            attributes.into()
+        }
+    };
+    let verdict = py.detach(|| message.verify_signature(&public_key, &signature));
     verdict.map_err(convert_error)?.map_err(create_signature_error)
 }
 

@@ -181,3 +181,26 @@ def test_command_is_the_client_only_build() -> None:
     )
     assert subprocess.run(["leafsign", "ledger"], capture_output=True, check=False).returncode == 2
     assert "site-packages" in leafsign.__file__
+
+
+def test_follows_a_profile_that_the_key_gets_after_a_refused_call(client: Client) -> None:
+    key = create_key("--params", "h5w8")
+    run_json("key", "freeze", key)
+    with pytest.raises(leafsign.RefusedError):
+        client.sign(key, b"image")
+    run_json("key", "update", key, "--profile", "nxp-ahab")
+    run_json("key", "unfreeze", key)
+    assert client.sign(key, b"image") == Client.from_config().sign(key, b"image")
+    assert count_spent_leaves(key) == 1
+
+
+def test_verifies_a_cms_signature(key: str, tmp_path: Path) -> None:
+    certificate, image = tmp_path / "root.pem", tmp_path / "image"
+    image.write_bytes(b"image")
+    run_json("certificate", "self-sign", "--key", key, "--subject", "CN=Root", "--output", str(certificate))
+    run_json("sign", "--key", key, "--format", "cms", "--certificate", str(certificate), str(image))
+    signature = (tmp_path / "image.sig").read_bytes()
+    leafsign.verify(certificate.read_text(), image, signature)
+    for message, altered_signature in [(b"other", signature), (b"image", signature[:-1] + bytes([signature[-1] ^ 1]))]:
+        with pytest.raises(leafsign.InvalidSignatureError):
+            leafsign.verify(certificate.read_text(), message, altered_signature)

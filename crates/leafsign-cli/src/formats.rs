@@ -232,11 +232,16 @@ pub fn parse_public_key(bytes: &[u8]) -> anyhow::Result<Vec<u8>> {
 
 /// Reads a signature in any supported encoding. A plain one has no attributes, and may be bare LMS.
 pub fn read_signature(path: &Path) -> anyhow::Result<CmsSignature> {
-    let signature = read_small_file(path).and_then(|bytes| match decode_signature(&bytes) {
-        Ok(hss_signature) => Ok(CmsSignature { hss_signature, signed_attributes: None }),
-        Err(error) => Ok(CmsSignature::parse_file(&bytes).ok_or(error)??),
-    });
+    let signature = read_small_file(path).and_then(|bytes| parse_signature(&bytes));
     signature.with_context(|| format!("signature {}", path.display()))
+}
+
+/// Like [`read_signature`], for a file's `bytes`.
+pub fn parse_signature(bytes: &[u8]) -> anyhow::Result<CmsSignature> {
+    match decode_signature(bytes) {
+        Ok(hss_signature) => Ok(CmsSignature { hss_signature, signed_attributes: None }),
+        Err(error) => Ok(CmsSignature::parse_file(bytes).ok_or(error)??),
+    }
 }
 
 /// Returns whether the public key has certified each lower tree of `signature`. That needs no message.

@@ -7,6 +7,7 @@ use leafsign_client::Client;
 use leafsign_formats::{FormatError, PublicKeyFormat, convert_signature_to_lms, encode_public_key};
 use leafsign_lms::{HssPublicKey, KeyParams};
 use leafsign_protocol::DeviceProfile;
+use leafsign_protocol::admin::KeyStatus;
 
 use crate::UsageError;
 use crate::formats::{Prehash, PrehashOption, SignatureFormat};
@@ -94,21 +95,34 @@ impl SignSettings {
     }
 }
 
-/// Returns the raw public key of `key`, which is `pinned_key` if there is one, and its profile if that
-/// sets a default. Asks the cluster only if `pinned_key` leaves either open.
+/// What decides how a key signs.
+#[derive(Clone)]
+pub struct ResolvedKey {
+    pub public_key: Bytes,
+    /// It may be `None` for a profile that sets no default.
+    pub profile: Option<DeviceProfile>,
+    /// Until a key has signed, a new profile can change its defaults.
+    pub has_final_defaults: bool,
+}
+
+/// The public key is `pinned_key` if there is one. Asks the cluster only if that leaves anything open.
 pub async fn resolve_key(
     client: &Client,
     key: &str,
     pinned_key: Option<Vec<u8>>,
-) -> anyhow::Result<(Bytes, Option<DeviceProfile>)> {
+) -> anyhow::Result<ResolvedKey> {
     match pinned_key {
         Some(public_key) if !can_have_sign_defaults(&HssPublicKey::parse(&public_key)?) => {
-            Ok((public_key.into(), None))
+            Ok(ResolvedKey {
+                public_key: public_key.into(),
+                profile: None,
+                has_final_defaults: true,
+            })
         }
         pinned_key => {
-            let status = client.get_key(key).await?;
-            let public_key = pinned_key.map_or_else(|| hex::decode(status.public_key), Ok)?;
-            Ok((public_key.into(), status.profile))
+            let KeyStatus { public_key, profile, spent, .. } = client.get_key(key).await?;
+            let public_key = pinned_key.map_or_else(|| hex::decode(public_key), Ok)?.into();
+            Ok(ResolvedKey { public_key, profile, has_final_defaults: spent > 0 })
         }
     }
 }

@@ -15,12 +15,13 @@ use leafsign_protocol::{Attributes, Refusal};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::attempt_history::AttemptHistory;
 use crate::connection::Request;
 use crate::encoding::{create_json_request, format_path, parse_json};
 use crate::message::run_blocking;
 use crate::reply_kind::decode_json;
 use crate::retry::Exchange;
-use crate::signing::{check_refusal_is_final, decode_signature};
+use crate::signing::decode_signature;
 use crate::{Client, Error, Signature, UnverifiedReply};
 
 const BATCH_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -66,10 +67,9 @@ impl Client {
         annotations: &[Attributes],
         last_signature_time: &LastSignatureTime,
     ) -> Result<Vec<Result<Signature, Error>>, Error> {
-        let (results, public_key) = tokio::try_join!(
-            self.complete_batch(key, requests, annotations, last_signature_time),
-            self.get_public_key(key)
-        )?;
+        // Its refusal must not end a batch that is in flight.
+        let public_key = self.get_public_key(key).await?;
+        let results = self.complete_batch(key, requests, annotations, last_signature_time).await?;
         let messages: Vec<Bytes> = requests.iter().map(|request| request.message.clone()).collect();
         let key = key.to_owned();
         Ok(run_blocking(move || verify_results(&key, &public_key, &messages, results)).await)
@@ -117,9 +117,12 @@ impl Client {
         annotations: &[Attributes],
         last_signature_time: &LastSignatureTime,
     ) -> Result<Vec<Result<Signature, Error>>, Error> {
-        let UnverifiedReply { result, mut attempts } =
+        let UnverifiedReply { result, attempts } =
             self.send_batch(key, requests, annotations).await;
-        let mut results = result.map_err(|error| check_refusal_is_final(error, &attempts))?;
+        let mut history = AttemptHistory::default();
+        history.add_call(&attempts, result.is_ok());
+        let mut results = result.map_err(|error| history.check_refusal(error))?;
+        let mut histories = vec![history; results.len()];
         let replied_at = Instant::now();
         if results.iter().any(Result::is_ok) {
             *last_signature_time.lock() = Some(replied_at);
@@ -130,10 +133,10 @@ impl Client {
             let indexes: Vec<usize> =
                 (0..results.len()).filter(|&index| is_retryable(&results[index])).collect();
             if indexes.is_empty() || progress_at.elapsed() + BATCH_RETRY_DELAY > self.timeout {
-                let check_result = |result: Result<_, _>| {
-                    result.map_err(|error| check_refusal_is_final(error, &attempts))
+                let check_result = |(result, history): (Result<_, _>, AttemptHistory)| {
+                    result.map_err(|error| history.check_refusal(error))
                 };
-                return Ok(results.into_iter().map(check_result).collect());
+                return Ok(results.into_iter().zip(histories).map(check_result).collect());
             }
             tokio::time::sleep(BATCH_RETRY_DELAY).await;
             let retries: Vec<BatchRequest> =
@@ -141,7 +144,10 @@ impl Client {
             let retry_annotations: Vec<Attributes> =
                 indexes.iter().filter_map(|&index| annotations.get(index).cloned()).collect();
             let reply = self.send_batch(key, &retries, &retry_annotations).await;
-            attempts.extend(reply.attempts);
+            for &index in &indexes {
+                histories[index].add_result(&results[index]);
+                histories[index].add_call(&reply.attempts, reply.result.is_ok());
+            }
             let retry_results =
                 reply.result.unwrap_or_else(|error| vec![Err(error); retries.len()]);
             for (index, result) in indexes.into_iter().zip(retry_results) {

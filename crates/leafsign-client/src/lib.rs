@@ -18,6 +18,7 @@
 
 mod addresses;
 mod admin;
+mod attempt_history;
 mod audit;
 mod batch;
 mod change;

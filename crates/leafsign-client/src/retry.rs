@@ -71,15 +71,21 @@ struct RunningCall<'a, T> {
     last_problem: Option<Problem>,
 }
 
-impl<T> Exchange<T> {
-    /// Returns whether an attempt of a failed call may have taken effect.
-    pub fn has_ambiguous_attempt(&self) -> bool {
-        self.attempts.iter().any(|attempt| match attempt.outcome {
+impl Attempt {
+    pub(crate) fn may_have_taken_effect(&self) -> bool {
+        match self.outcome {
             // A gateway's 2xx can replace a signer's reply.
             AttemptOutcome::Replied { status, .. } => matches!(status, 200..300 | 500..),
             AttemptOutcome::ConnectFailed => false,
             AttemptOutcome::ConnectionLost | AttemptOutcome::Abandoned => true,
-        })
+        }
+    }
+}
+
+impl<T> Exchange<T> {
+    /// Returns whether an attempt of a failed call may have taken effect.
+    pub fn has_ambiguous_attempt(&self) -> bool {
+        self.attempts.iter().any(Attempt::may_have_taken_effect)
     }
 }
 

@@ -13,12 +13,13 @@ use leafsign_protocol::http::{
 };
 use leafsign_protocol::request_id::check_id_text;
 
+use crate::attempt_history::AttemptHistory;
 use crate::connection::Request;
 use crate::encoding::{create_json_header, format_path};
 use crate::message::run_blocking;
 use crate::reply_kind::{ReplyDecoder, decode_binary, decode_json};
 use crate::retry::Exchange;
-use crate::{Attempt, AttemptOutcome, Client, Error, Message};
+use crate::{Attempt, Client, Error, Message};
 
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 /// What buffers can hold of an upload: the signer's HTTP/2 window. It leaves without visible progress.
@@ -62,12 +63,19 @@ impl Client {
         }
         let Exchange { result, attempts } =
             self.send_upload(key, request, Duration::ZERO, decode_json).await;
-        let mut body: SignatureBody =
-            result.map_err(|error| check_refusal_is_final(error, &attempts))?;
+        let mut body: SignatureBody = result
+            .map_err(|error| AttemptHistory::from_attempts(&attempts).check_refusal(error))?;
         if let Some(public_key) = body.public_key.take().and_then(|text| hex::decode(text).ok()) {
             self.public_keys.lock().entry(key.into()).or_insert(public_key.into());
         }
-        let (signature, public_key) = (decode_signature(body)?, self.get_public_key(key).await?);
+        let signature = decode_signature(body)?;
+        let public_key = self.get_public_key(key).await.map_err(|error| match error {
+            Error::Refused(problem) => Error::InvalidReply(format!(
+                "the message is signed, but the public key to verify it is refused: {}",
+                problem.detail
+            )),
+            error => error,
+        })?;
         let bytes = signature.bytes.clone();
         let verdict = run_blocking(move || message.verify_signature(&public_key, &bytes)).await?;
         verdict
@@ -162,43 +170,4 @@ pub(crate) fn decode_signature(body: SignatureBody) -> Result<Signature, Error> 
         .decode(body.signature)
         .map_err(|error| Error::InvalidReply(format!("signature: {error}")))?;
     Ok(Signature { bytes: bytes.into(), leaf_index: body.leaf_index, replayed: body.replayed })
-}
-
-/// Turns a refusal that an admin can lift into an unknown outcome, if a signer has not answered all
-/// `attempts`. A proxy or a network can deliver such an attempt later, and it then spends a leaf.
-pub(crate) fn check_refusal_is_final(error: Error, attempts: &[Attempt]) -> Error {
-    use leafsign_protocol::ErrorCode::{
-        ApprovalPending, Forbidden, KeyFrozen, NotFound, QuotaExceeded, RateLimited,
-        Unauthenticated,
-    };
-    let is_unanswered = |attempt: &Attempt| match attempt.outcome {
-        AttemptOutcome::Replied { status, code } => code.is_none() && status >= 500,
-        AttemptOutcome::ConnectFailed => false,
-        AttemptOutcome::ConnectionLost | AttemptOutcome::Abandoned => true,
-    };
-    match error {
-        Error::Refused(problem)
-            if matches!(
-                problem.code,
-                ApprovalPending
-                    | Forbidden
-                    | KeyFrozen
-                    | NotFound
-                    | QuotaExceeded
-                    | RateLimited
-                    | Unauthenticated
-            ) && attempts.iter().any(is_unanswered) =>
-        {
-            Error::Unavailable {
-                elapsed: attempts[0].start.elapsed(),
-                attempt_count: attempts.len(),
-                cause: format!(
-                    "{} (HTTP {}), but an unanswered attempt may spend a leaf",
-                    problem.detail, problem.status
-                ),
-                problem: Some(problem),
-            }
-        }
-        error => error,
-    }
 }

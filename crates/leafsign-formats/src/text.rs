@@ -41,9 +41,7 @@ fn decode_text(text: &str, content: &Content) -> Result<Vec<u8>, FormatError> {
     if text.is_empty() {
         return Err(FormatError::Empty);
     }
-    if text.starts_with(['"', '{'])
-        && let Ok(document) = serde_json::from_str(text)
-    {
+    if let Some(document) = parse_json(text) {
         return decode_text(find_json_value(&document, content)?.trim(), content);
     }
     if text.contains("-----BEGIN") {
@@ -57,6 +55,10 @@ fn decode_text(text: &str, content: &Content) -> Result<Vec<u8>, FormatError> {
         .or_else(|| STANDARD_PAD_INDIFFERENT.decode(&compact_text).ok())
         .or_else(|| URL_SAFE_PAD_INDIFFERENT.decode(&compact_text).ok())
         .map_or_else(|| decode_c_array(text).unwrap_or(Err(FormatError::Text)), Ok)
+}
+
+fn parse_json(text: &str) -> Option<Value> {
+    text.starts_with(['"', '{']).then(|| serde_json::from_str(text).ok())?
 }
 
 /// Reads plain digits, and pairs of digits between colons or commas.
@@ -88,6 +90,9 @@ pub fn encode_pem(label: &str, der: Vec<u8>) -> Vec<u8> {
 pub fn decode_documents(bytes: &[u8]) -> Result<Vec<Vec<u8>>, FormatError> {
     const DOCUMENT: Content = Content { pem_label_suffix: "", json_members: &["certificate"] };
     match convert_to_text(bytes) {
+        Some(text) if let Some(document) = parse_json(text.trim()) => {
+            decode_documents(find_json_value(&document, &DOCUMENT)?.as_bytes())
+        }
         Some(text) if text.contains("-----BEGIN") => match parse_pem_blocks(&text)? {
             blocks if blocks.is_empty() => Err(FormatError::Pem("the block has no end".into())),
             blocks => Ok(blocks.into_iter().map(pem::Pem::into_contents).collect()),

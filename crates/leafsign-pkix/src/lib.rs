@@ -7,6 +7,7 @@
 
 mod certificate;
 mod document;
+mod name;
 mod request;
 mod signed_data;
 

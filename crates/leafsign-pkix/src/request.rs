@@ -8,6 +8,7 @@ use x509_cert::spki::SubjectPublicKeyInfoOwned;
 use x509_parser::certification_request::X509CertificationRequest;
 use x509_parser::prelude::FromDer;
 
+use crate::name::{check_name, parse_name};
 use crate::{DocumentKind, Error, SignedDocument, UnsignedDocument, decode_der};
 
 /// A name, and a key that its holder has shown to be its own.
@@ -19,14 +20,7 @@ pub struct Subject {
 impl Subject {
     /// `name` has the syntax of RFC 4514. The caller will sign with `public_key`, a raw HSS key.
     pub fn new(name: &str, public_key: &[u8]) -> Result<Self, Error> {
-        let parsed_name =
-            remove_separator_spaces(name).parse().ok().filter(|name: &Name| !name.is_empty());
-        let name = parsed_name.ok_or_else(|| {
-            Error::Unusable(format!(
-                "the subject {name:?} is no distinguished name: use the form \"CN=Firmware,O=Example,C=DE\", \
-                 with \\, for a comma in a value"
-            ))
-        })?;
+        let name = parse_name(name)?;
         Ok(Self { name, key_info: create_key_info(public_key) })
     }
 
@@ -53,21 +47,9 @@ impl Subject {
         if info.subject.is_empty() {
             return Err(Error::Unusable("its subject is empty".into()));
         }
+        check_name(&info.subject)?;
         Ok(Self { name: info.subject, key_info: info.public_key })
     }
-}
-
-/// RFC 4514 allows no space after a separating comma, but most tools print one.
-fn remove_separator_spaces(name: &str) -> String {
-    let (mut result, mut is_escaped, mut follows_separator) = (String::new(), false, true);
-    for character in name.chars() {
-        if !(follows_separator && character == ' ') {
-            result.push(character);
-            follows_separator = character == ',' && !is_escaped;
-            is_escaped = character == '\\' && !is_escaped;
-        }
-    }
-    result
 }
 
 pub fn create_request(subject: Subject) -> Result<UnsignedDocument, Error> {

@@ -1,12 +1,14 @@
 //! Detached CMS signatures.
 
-use cms::cert::{CertificateChoices, IssuerAndSerialNumber};
+use std::collections::BTreeSet;
+
+use cms::cert::IssuerAndSerialNumber;
 use cms::content_info::{CmsVersion, ContentInfo};
 use cms::signed_data::{EncapsulatedContentInfo, SignedData, SignerIdentifier, SignerInfo};
 use const_oid::ObjectIdentifier;
 use const_oid::db::rfc5911::{ID_CONTENT_TYPE, ID_DATA, ID_MESSAGE_DIGEST, ID_SIGNED_DATA};
 use const_oid::db::rfc5912::ID_SHA_256;
-use der::asn1::{Any, OctetString};
+use der::asn1::{Any, OctetString, SetOfVec};
 use der::{Decode, Encode, Sequence};
 use leafsign_formats::{HSS_ALGORITHM, decode_documents};
 use leafsign_lms::{HashFamily, HssPublicKey};
@@ -28,6 +30,18 @@ struct AlgorithmProtection {
     digest_algorithm: AlgorithmIdentifierOwned,
     #[asn1(context_specific = "1", tag_mode = "IMPLICIT", constructed = "true")]
     signature_algorithm: AlgorithmIdentifierOwned,
+}
+
+/// A [`SignedData`] whose certificates keep their bytes. Encoding a parsed certificate can change
+/// the part that its issuer has signed, such as the type of a time.
+#[derive(Sequence)]
+struct DetachedSignedData {
+    version: CmsVersion,
+    digest_algorithms: SetOfVec<AlgorithmIdentifierOwned>,
+    content_info: EncapsulatedContentInfo,
+    #[asn1(context_specific = "0", tag_mode = "IMPLICIT", constructed = "true")]
+    certificates: SetOfVec<Any>,
+    signer_infos: SetOfVec<SignerInfo>,
 }
 
 /// Returns the message to sign for content with the SHA-256 `digest`. It has no signing time.
@@ -52,8 +66,9 @@ pub fn create_signed_attributes(digest: &[u8]) -> Vec<u8> {
 
 /// The certificates that each signature carries.
 pub struct CmsSigner {
-    /// The signer's own comes first.
-    certificates: Vec<Certificate>,
+    own_certificate: Certificate,
+    /// As the file encodes them, with the signer's own.
+    certificates: SetOfVec<Any>,
     /// The signer's raw HSS public key.
     pub public_key: Vec<u8>,
 }
@@ -61,16 +76,17 @@ pub struct CmsSigner {
 impl CmsSigner {
     /// Reads a file with the signer's certificate, which those of its issuers may follow.
     pub fn from_certificates(bytes: &[u8]) -> Result<Self, Error> {
-        let mut certificates = Vec::new();
-        for certificate in read_certificates(bytes)? {
-            if !certificates.contains(&certificate) {
-                certificates.push(certificate);
-            }
+        let own_certificate = read_certificates(bytes)?.swap_remove(0);
+        let mut certificates = SetOfVec::new();
+        for der in BTreeSet::from_iter(decode_documents(bytes)?) {
+            certificates.insert(decode_der("certificate", &der)?)?;
         }
-        let public_key = get_public_key(&certificates[0])?;
+        let public_key = get_public_key(&own_certificate)?;
         // The content's digest must use the hash function of the key.
         match HssPublicKey::parse(&public_key)?.top().params().hash() {
-            HashFamily::Sha256 | HashFamily::Sha256_192 => Ok(Self { certificates, public_key }),
+            HashFamily::Sha256 | HashFamily::Sha256_192 => {
+                Ok(Self { own_certificate, certificates, public_key })
+            }
             hash => Err(Error::Unusable(format!(
                 "CMS needs a key with sha256 or sha256-192, not {hash}"
             ))),
@@ -83,7 +99,7 @@ impl CmsSigner {
         signed_attributes: &[u8],
         hss_signature: &[u8],
     ) -> Result<Vec<u8>, Error> {
-        let fields = self.certificates[0].tbs_certificate();
+        let fields = self.own_certificate.tbs_certificate();
         let (issuer, serial_number) = (fields.issuer().clone(), fields.serial_number().clone());
         let signer = SignerInfo {
             version: CmsVersion::V1,
@@ -97,13 +113,11 @@ impl CmsSigner {
             signature: OctetString::new(hss_signature)?,
             unsigned_attrs: None,
         };
-        let certificates = self.certificates.iter().cloned().map(CertificateChoices::Certificate);
-        let signed_data = SignedData {
+        let signed_data = DetachedSignedData {
             version: CmsVersion::V1,
             digest_algorithms: [SHA256_ALGORITHM].try_into()?,
-            encap_content_info: EncapsulatedContentInfo { econtent_type: ID_DATA, econtent: None },
-            certificates: Some(Vec::from_iter(certificates).try_into()?),
-            crls: None,
+            content_info: EncapsulatedContentInfo { econtent_type: ID_DATA, econtent: None },
+            certificates: self.certificates.clone(),
             signer_infos: vec![signer].try_into()?,
         };
         Ok(ContentInfo { content_type: ID_SIGNED_DATA, content: Any::encode_from(&signed_data)? }
@@ -177,5 +191,33 @@ fn find_attribute(attributes: &Attributes, oid: ObjectIdentifier) -> Result<&Any
             "the CMS attribute {oid} has {} values, expected 1",
             values.len()
         ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{CertificateTemplate, Issuer, Subject};
+
+    #[test]
+    fn embeds_a_certificate_with_its_original_bytes() {
+        let public_key = [&[0, 0, 0, 1, 0, 0, 0, 5, 0, 0, 0, 3][..], &[0; 48]].concat();
+        let subject = Subject::new("CN=Root", &public_key).unwrap();
+        let template = CertificateTemplate {
+            issuer: Issuer::from_subject(&subject, 0).unwrap(),
+            subject,
+            is_authority: true,
+            not_before_ms: None,
+            not_after_ms: None,
+        };
+        let mut document = template.encode().unwrap();
+        // An encoder would choose UTCTime for this GeneralizedTime.
+        let index = document.signed_part.windows(8).position(|it| it == b"99991231").unwrap();
+        document.signed_part[index..][..4].copy_from_slice(b"2040");
+        let certificate = document.attach_signature(&[0]).unwrap().encode_der().unwrap();
+        let signer = CmsSigner::from_certificates(&certificate).unwrap();
+        let der = signer.encode_signature(&create_signed_attributes(&[0; 32]), &[0]).unwrap();
+        assert!(der.windows(certificate.len()).any(|it| it == certificate));
+        assert_eq!(CmsSignature::parse_file(&der).unwrap().unwrap().hss_signature, [0]);
     }
 }

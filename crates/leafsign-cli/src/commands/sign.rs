@@ -23,7 +23,7 @@ use crate::login::ClientSource;
 use crate::output::{is_standard_output, print_result, reserve_standard_output};
 use crate::output_file::check_outputs;
 use crate::platform::is_mount_point;
-use crate::profiles::{SignSettings, resolve_key};
+use crate::profiles::{ResolvedKey, SignSettings, resolve_key};
 use crate::sign_approvals::{request_approvals, wait_for_approval};
 use crate::sign_jobs::{FileJob, FileResult, MAX_GROUP_BYTE_COUNT, SignOptions, sign_files};
 use crate::{GlobalOptions, UsageError};
@@ -276,7 +276,8 @@ async fn sign_without_profile(
 async fn resolve_profile(client: &Client, args: &Args) -> anyhow::Result<Option<DeviceProfile>> {
     let pinned_key = args.public_key.as_deref().map(read_public_key).transpose()?;
     let (public_key, profile) = if args.prehash.is_none() || args.format.is_none() {
-        let (public_key, profile) = resolve_key(client, &args.key, pinned_key).await?;
+        let ResolvedKey { public_key, profile, .. } =
+            resolve_key(client, &args.key, pinned_key).await?;
         (Some(public_key), profile)
     } else {
         (pinned_key.map(Into::into), None)

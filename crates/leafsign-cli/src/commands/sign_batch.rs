@@ -13,7 +13,7 @@ use crate::formats::{PrehashOption, SignatureFormat, read_public_key};
 use crate::input::parse_pair;
 use crate::login::ClientSource;
 use crate::output::{print_result, reserve_standard_output};
-use crate::profiles::{SignSettings, resolve_key};
+use crate::profiles::{ResolvedKey, SignSettings, resolve_key};
 use crate::{GlobalOptions, UsageError};
 
 #[derive(clap::Args)]
@@ -53,7 +53,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
     let pipeline = BatchPipeline::new(&args.key, list_endpoints(&config, args.region.as_deref())?);
     let source = ClientSource::new(config)?;
     run_on_runtime(async {
-        let (public_key, profile) =
+        let ResolvedKey { public_key, profile, .. } =
             resolve_key(&source.get_client().await?, &args.key, pinned_key).await?;
         let settings = SignSettings::new(args.prehash, args.format, profile);
         settings.check_public_key(&public_key)?;

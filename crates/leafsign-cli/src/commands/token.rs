@@ -76,7 +76,9 @@ pub async fn run(
             let list = TokenList { tokens: vec![token.clone()], next: None };
             format!("team {}\n{}", token.team, format_tokens(&list))
         }),
-        Action::Rotate { output } => rotation::rotate_token(client, output.as_deref(), options).await,
+        Action::Rotate { output } => {
+            rotation::rotate_token(client, output.as_deref(), options).await
+        }
         Action::RevokeSelf => {
             client.revoke_own_token().await?;
             print_result(options, &json!({ "revoked": true }), |_| "revoked the token".into())

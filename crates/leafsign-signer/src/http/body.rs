@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
+use base64::Engine as _;
+use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use leafsign_protocol::http::Problem;
@@ -15,6 +17,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::budgets::WIDE_WINDOW_BYTES;
 use super::extract::Caller;
+use super::headers::find_content_digest;
 use super::problem::{ApiError, ApiResult, create_invalid_request_error};
 use crate::budget::Allocation;
 use crate::core::create_unavailable_problem;
@@ -49,6 +52,7 @@ pub(super) async fn receive_message(
         .await?;
     if reader.get_min_len() <= MAX_MEMORY_MESSAGE_BYTES {
         let digest = MessageDigest::from_message(&bytes);
+        reader.check_digest(caller, digest)?;
         return Ok((Message::Memory { bytes, _allocation: Some(allocation) }, digest));
     }
     Box::pin(async {
@@ -69,6 +73,13 @@ pub(super) async fn receive_bytes(
     let mut reader = BodyReader::new(body, max_len, "this route's limit")?;
     let mut bytes = Vec::new();
     let allocation = reader.read_into_memory(caller, key_name, &mut bytes, max_len).await?;
+    if caller.content_digest.or(reader.trailer_digest).is_some() {
+        let byte_count = bytes.len();
+        let hash_body = move || (MessageDigest::from_message(&bytes), bytes);
+        let digest;
+        (digest, bytes) = Box::pin(caller.run_closure(byte_count, hash_body)).await;
+        reader.check_digest(caller, digest)?;
+    }
     Ok((bytes, allocation))
 }
 
@@ -138,6 +149,8 @@ struct BodyReader {
     limit_name: &'static str,
     /// The time left for waiting on the client; each byte adds to it, up to `BODY_TIMEOUT`.
     time_left: Duration,
+    /// From a trailer `Content-Digest`, which need not be announced.
+    trailer_digest: Option<MessageDigest>,
 }
 
 impl BodyReader {
@@ -151,7 +164,19 @@ impl BodyReader {
             max_len,
             limit_name,
             time_left: BODY_TIMEOUT,
+            trailer_digest: None,
         })
+    }
+
+    /// Call it after the end of the body, whose SHA-256 is `digest`.
+    fn check_digest(&self, caller: &Caller, digest: MessageDigest) -> ApiResult<()> {
+        if [caller.content_digest, self.trailer_digest].iter().flatten().all(|it| *it == digest) {
+            return Ok(());
+        }
+        let actual = BASE64.encode(digest.0);
+        Err(create_invalid_request_error(format_args!(
+            "the body's SHA-256 is :{actual}:, which differs from Content-Digest"
+        )))
     }
 
     /// Returns the length that the body is known to reach.
@@ -171,6 +196,9 @@ impl BodyReader {
         let frame = frame.map_err(|error| {
             create_invalid_request_error(format_args!("the body is incomplete: {error}"))
         })?;
+        if let Some(trailers) = frame.trailers_ref() {
+            self.trailer_digest = find_content_digest(trailers)?;
+        }
         let chunk = frame.into_data().unwrap_or_default();
         self.received_len += chunk.len() as u64;
         check_len(self.received_len, self.max_len, self.limit_name)?;
@@ -257,6 +285,7 @@ impl BodyReader {
             Ok(())
         };
         let (digest, ()) = tokio::try_join!(write_file, read_body)?;
+        self.check_digest(caller, digest)?;
         Ok((Message::File(file.into()), digest))
     }
 }

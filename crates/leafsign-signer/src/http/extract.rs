@@ -11,14 +11,16 @@ use axum::http::{HeaderMap, HeaderValue, Version};
 use leafsign_protocol::admin::{AdminReply, AdminRequest, TokenRole};
 use leafsign_protocol::http::{Problem, UNKNOWN_SCHEME_DETAIL, decode_secret};
 use leafsign_protocol::operation::CallIdentity;
-use leafsign_protocol::{ADMIN_TEAM, ErrorCode, TokenHash, derive_secret, encode, format_token};
+use leafsign_protocol::{
+    ADMIN_TEAM, ErrorCode, MessageDigest, TokenHash, derive_secret, encode, format_token,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(super) use self::tickets::append_ticket;
 use super::account::Account;
 use super::api::Api;
-use super::headers::{check_headers, find_bearer_token, find_call_identity};
+use super::headers::{check_headers, find_bearer_token, find_call_identity, find_content_digest};
 use super::problem::{ApiError, ApiResult, create_invalid_request_error};
 use crate::core::Client;
 use crate::engine::generate_random_bytes;
@@ -52,6 +54,8 @@ pub(super) struct Caller {
     pub client: Client,
     /// The core's when the request's head arrived.
     pub discontinuity_count: u64,
+    /// Of the body, from the header `Content-Digest`.
+    pub content_digest: Option<MessageDigest>,
     identity: Option<CallIdentity>,
     /// Of a token that the ledger may have evicted.
     ticket: Option<Box<str>>,
@@ -116,6 +120,7 @@ impl Caller {
             token_hash,
             client,
             discontinuity_count,
+            content_digest: find_content_digest(headers)?,
             identity: None,
             ticket,
         })

@@ -167,7 +167,7 @@ fn create_repeated_header_error(name: &str) -> ApiError {
 
 fn create_encoded_body_error(name: &HeaderName, value: &HeaderValue) -> ApiError {
     let mut error = create_invalid_request_error(format_args!(
-        "send the body whole and unencoded, as `curl --data-binary @FILE` does, and without the header \
+        "send the body whole and unencoded, as `curl -X POST --upload-file FILE` does, and without the header \
          {name}: {value:?}"
     ));
     error.0.status = StatusCode::UNSUPPORTED_MEDIA_TYPE.as_u16();

@@ -192,7 +192,8 @@ impl Body for StreamBody {
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
         let Some(chunk) = ready!(self.stream.poll_data(context)).transpose()? else {
-            return Poll::Ready(None);
+            let trailers = ready!(self.stream.poll_trailers(context))?;
+            return Poll::Ready(trailers.map(|trailers| Ok(Frame::trailers(trailers))));
         };
         self.stream.flow_control().release_capacity(chunk.len())?;
         self.remaining_len = self.remaining_len.map(|len| len.saturating_sub(chunk.len() as u64));

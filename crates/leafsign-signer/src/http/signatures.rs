@@ -31,8 +31,7 @@ use super::api::Api;
 use super::body::{allocate_memory, check_len, parse_json, receive_bytes, receive_message};
 use super::extract::{Caller, Path, Query};
 use super::headers::{
-    accepts_type, find_annotations, find_content_digest, find_expected_key, find_request_id,
-    prefers_json,
+    accepts_type, find_annotations, find_expected_key, find_request_id, prefers_json,
 };
 use super::keys::fetch_key;
 use super::openapi::Binary;
@@ -118,7 +117,6 @@ pub(super) struct SignCall {
     /// Lacks the digest, and the ID if the head names none.
     request: SignRequest,
     format: SignatureFormat,
-    content_digest: Option<MessageDigest>,
     is_reply_json: bool,
     includes_public_key: bool,
 }
@@ -135,7 +133,6 @@ impl SignCall {
             caller,
             request: add_request_id(template, find_request_id(headers)?),
             format,
-            content_digest: find_content_digest(headers)?,
             is_reply_json: prefers_json(headers),
             includes_public_key: headers
                 .get(INCLUDE_PUBLIC_KEY_HEADER)
@@ -147,12 +144,6 @@ impl SignCall {
         let (caller, key_name) = (&mut self.caller, self.request.key_name.clone());
         check_key(caller, &key_name, self.format).await?;
         let (message, digest) = receive_message(caller, &key_name, body).await?;
-        if self.content_digest.is_some_and(|expected| expected != digest) {
-            let actual = BASE64.encode(digest.0);
-            return Err(create_invalid_request_error(format_args!(
-                "the body's SHA-256 is :{actual}:, which differs from Content-Digest"
-            )));
-        }
         let requests = [(add_digest(self.request, digest), message)];
         let pending = caller.request_signatures(requests).await.swap_remove(0);
         let signature = wait_for_signature(caller, &key_name, self.format, pending).await?;
@@ -179,6 +170,8 @@ impl SignCall {
             description = "The SHA-256 of the expected raw HSS public key, in hexadecimal; another key signs nothing"),
         ("Leafsign-Annotations" = Option<String>, Header, nullable = false,
             description = "A JSON object of strings for the audit record, such as the file name"),
+        ("Content-Digest" = Option<String>, Header, nullable = false,
+            description = "`sha-256=:BASE64:` of the body (RFC 9530); another body is not signed"),
         SignQuery,
     ),
     request_body = SignBatchBody,

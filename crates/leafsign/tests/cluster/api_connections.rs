@@ -185,6 +185,40 @@ fn refuses_a_body_that_is_not_the_plain_message() {
     assert_eq!(admin.get_spent("k"), 1);
 }
 
+#[test]
+fn checks_the_content_digest_of_every_body_in_a_header_and_in_a_trailer() {
+    let (cluster, api) = start_cluster("");
+    let format_digest = |body: &str| format!("sha-256=:{}:", BASE64.encode(Sha256::digest(body)));
+    let batch = json!({"requests": [{"message": "AA=="}]}).to_string();
+    let bodies = [
+        ("keys/k/sign", "short".into()),
+        ("keys/k/sign", "spooled".repeat(50_000)),
+        ("keys/k/sign-batch", batch),
+        ("keys/k/unfreeze", "{}".into()),
+    ];
+    let runtime = Runtime::new().unwrap();
+    let send_with_trailer = async |path: &str, body: &str, digest: &str| {
+        let head = create_sign_head(&api).uri(format!("{}{path}", api.endpoint)).body(()).unwrap();
+        let mut sender = connect_http2(&cluster).await;
+        let (response, mut stream) = sender.send_request(head, false).unwrap();
+        stream.send_data(Bytes::from(body.to_owned()), false).unwrap();
+        let trailer = ("content-digest".parse().unwrap(), digest.parse().unwrap());
+        stream.send_trailers(http::HeaderMap::from_iter([trailer])).unwrap();
+        response.await.unwrap().status()
+    };
+    for (suffix, expected_status, expected_spent) in [("altered", 400, 0), ("", 200, 3)] {
+        for (route, body) in &bodies {
+            let (path, digest) =
+                (format!("/v1/{route}"), format_digest(&format!("{body}{suffix}")));
+            let request = api.post(&path).header("content-digest", &digest).body(body.clone());
+            expect_status(request, expected_status);
+            let status = runtime.block_on(send_with_trailer(&path, body, &digest));
+            assert_eq!(status, expected_status, "{route}");
+        }
+        assert_eq!(api.get_spent("k"), expected_spent);
+    }
+}
+
 /// As load balancers do: HTTP/1.0 or 1.1, with or without ALPN, and a body in chunks.
 #[test]
 fn sends_its_settings_to_a_client_that_waits_for_them() {

@@ -166,3 +166,13 @@ fn bad_input_names_its_cause_and_spends_no_leaf() {
     }
     assert_eq!(count_spent_leaves(&fixture), [2, 2, 1]);
 }
+
+#[test]
+fn refuses_a_subject_that_its_string_type_cannot_hold() {
+    let fixture = Fixture::start("h5w4");
+    for kind in ["self-sign", "request"] {
+        let command = format!("leafsign certificate {kind} --key key --output root.pem --subject");
+        fixture.assert_failure(&format!("{command} CN=Root,C=Größe"), 2, "a country code");
+    }
+    assert_eq!(fixture.get_status().spent, 0);
+}

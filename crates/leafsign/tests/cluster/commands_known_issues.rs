@@ -1,6 +1,6 @@
-//! Known issues of the client's commands, and of the Python package.
+//! Known issues of the client's commands.
 
-use leafsign_testkit::cluster::{Node, get_previous_binary, wait_until};
+use leafsign_testkit::cluster::{Node, get_previous_binary};
 
 use crate::signing_fixture::Fixture;
 
@@ -61,25 +61,6 @@ fn known_issue_previous_release_signs_no_unhashed_file_for_nxp_ahab() {
             || fixture.is_successful("leafsign verify --public-key srk.pub --prehash sha256 a"),
         "known issue: the previous release ignores the profile"
     );
-}
-
-#[test]
-#[ignore = "needs LEAFSIGN_PACKAGE_ENVIRONMENT, which scripts/test-python-package creates"]
-#[should_panic(expected = "known issue: Python cannot read the public key")]
-fn known_issue_python_package_reads_a_public_key_of_a_sealed_ledger() {
-    let environment = std::env::var("LEAFSIGN_PACKAGE_ENVIRONMENT").unwrap();
-    let fixture = Fixture::start("h5w4");
-    let command = format!(
-        "{environment:?}/bin/python -c 'import leafsign; leafsign.Client.from_config().get_public_key(\"key\")'"
-    );
-    fixture.run_shell(&format!("{command}; leafsign team create boot"));
-    fixture.cluster.list_nodes().for_each(Node::kill);
-    fixture.cluster.list_nodes().for_each(Node::start);
-    wait_until("the sealed ledger serves the public key", || {
-        fixture.is_successful("leafsign key public key --format pem").then_some(())
-    });
-    let error = fixture.find_error(&command);
-    assert_eq!(error, None, "known issue: Python cannot read the public key");
 }
 
 #[test]

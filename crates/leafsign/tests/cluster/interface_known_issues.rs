@@ -1,31 +1,9 @@
 //! Known issues of the commands, the API and the keys' settings.
 
 use leafsign_testkit::cluster::wait_until;
-use serde_json::json;
 
 use crate::api_fixture::start_cluster;
 use crate::signing_fixture::Fixture;
-
-#[test]
-#[should_panic(expected = "known issue: a batch with a wrong Content-Digest is signed")]
-fn known_issue_refuses_a_batch_with_a_wrong_content_digest() {
-    let (_cluster, api) = start_cluster("");
-    let header = format!("sha-256=:{}=:", "A".repeat(43));
-    let request = api.post("/v1/keys/k/sign-batch").header("content-digest", header);
-    let status = request.json(&json!({"requests": [{"message": "AA=="}]})).send().unwrap().status();
-    assert!(status == 400 || status == 200, "{status}");
-    assert!(status == 400, "known issue: a batch with a wrong Content-Digest is signed");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a leaf signs an invalid subject")]
-fn known_issue_refuses_a_subject_that_its_string_type_cannot_hold() {
-    let fixture = Fixture::start("h5w4");
-    let command = "leafsign certificate self-sign --key key --output root.pem --subject";
-    fixture.run_shell(&format!("{command} CN=Root,C=DE"));
-    let is_signed = fixture.is_successful(&format!("{command} CN=Root,C=Größe"));
-    assert!(!is_signed, "known issue: a leaf signs an invalid subject");
-}
 
 #[test]
 #[should_panic(expected = "known issue: verify does not name the cause")]

@@ -1,8 +1,9 @@
 //! Runs the tests of the installed Python package against a cluster.
 
-use leafsign_testkit::cluster::PortBlock;
+use leafsign_testkit::cluster::{Node, PortBlock, wait_until};
 
 use crate::login::start_cluster_and_provider;
+use crate::signing_fixture::Fixture;
 
 #[test]
 #[ignore = "needs LEAFSIGN_PACKAGE_ENVIRONMENT, which scripts/test-python-package creates"]
@@ -19,4 +20,22 @@ fn python_package_passes_its_tests() {
         LEAFSIGN_SOURCE={source:?} VAULT_PORT={} pytest --quiet tests >&2",
         vault_ports.ports.start
     ));
+}
+
+#[test]
+#[ignore = "needs LEAFSIGN_PACKAGE_ENVIRONMENT, which scripts/test-python-package creates"]
+fn python_package_reads_a_public_key_of_a_sealed_ledger() {
+    let environment = std::env::var("LEAFSIGN_PACKAGE_ENVIRONMENT").unwrap();
+    let fixture = Fixture::start("h5w4");
+    let command = format!(
+        "{environment:?}/bin/python -c 'import leafsign; leafsign.Client.from_config().get_public_key(\"key\")'"
+    );
+    fixture.run_shell(&format!("{command}; leafsign team create boot"));
+    fixture.cluster.list_nodes().for_each(Node::kill);
+    fixture.cluster.list_nodes().for_each(Node::start);
+    wait_until("the sealed ledger serves the public key", || {
+        fixture.is_successful("leafsign key public key --format pem").then_some(())
+    });
+    let error = fixture.find_error(&command);
+    assert_eq!(error, None, "Python cannot read the public key");
 }

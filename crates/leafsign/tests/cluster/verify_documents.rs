@@ -65,4 +65,9 @@ fn refuses_a_public_key_beside_the_certificate_of_another_key() {
     let error = "a certificate of another key";
     fixture.assert_failure("leafsign verify --public-key other.pem image", 1, error);
     fixture.assert_failure(&format!("{VERIFY} other.pem"), 1, "other.pem.sig");
+    let [certificate, public_key] = ["cat root.pem", "leafsign key public other --format pem"]
+        .map(|command| fixture.run_shell(command));
+    let document = serde_json::json!({ "certificate": certificate, "public_key": public_key });
+    fixture.write_file("other.json", document.to_string());
+    fixture.assert_failure("leafsign verify --public-key other.json image", 1, error);
 }

@@ -115,7 +115,8 @@ impl Tail {
     }
 
     async fn check_cursor(&mut self, client: &Client) -> anyhow::Result<()> {
-        let end = self.signals.run_until_signal(LogEnd::fetch(client)).await.ok_or(Interrupted)??;
+        let end =
+            self.signals.run_until_signal(LogEnd::fetch(client)).await.ok_or(Interrupted)??;
         let mut cursor = self.cursor.clone().unwrap_or_else(|| match self.args.from_end {
             true => AuditCursor::from_log_end(&end),
             false => AuditCursor::from_log_start(&end),
