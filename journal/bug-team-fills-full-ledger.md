@@ -13,4 +13,17 @@ One index of all digests would save the at most 100 searches per request. But it
 
 **Cost.** No format changes. The sorted indexes take 4 bytes per approved message.
 
-**What remains.** While the ledger has room, a team's approval requests have no budget of bytes. The deletion of a rule or a team still removes all its logins in one step.
+## Deletions, and approval requests while there is room
+
+Deleting a login rule with 76,000 logins stopped all signing for 1.5 s, and caused an election. The entry removed every token, on the leader's event loop too.
+
+From cluster version 6 on, the deletion of a rule or a team only *ends* its tokens: no lookup returns them. The leader then decides one `SweepTokens` per check, which visits at most 4,096 tokens and removes at most 256. The cursor is in the state, so a new leader continues.
+
+A new rule with the same name must not revive the old tokens. A generation number in each token would cost every login some bytes. Refusing the new rule until the sweep has ended would delay the usual way to change a rule. So the sweep lists the IDs that the new rule has issued meanwhile.
+The guard against late copies of a login had its own scan of all tokens at the deletion. It now collects their IDs as they are removed.
+
+A team's approval requests could add megabytes a second to the archive. Each team now has 4 MiB of audit records, and gains 4 KiB a second. The request that exceeds the budget still passes, so a long request cannot starve. The refusal is a 403 with the time to wait: a 429 would be recorded as the call's outcome, and the clients would repeat it until their timeout.
+
+**Cost.** The state and the log of version 6 change. An ended token keeps its room in the table until its removal. A new leader starts with full budgets. At version 5 a deletion still removes all tokens at once.
+
+**Tests.** `ended_credentials::team_bounds::*`

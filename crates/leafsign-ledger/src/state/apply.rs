@@ -294,6 +294,7 @@ impl LedgerState {
             Decision::RemoveTokens { token_hashes } => {
                 token_hashes.iter().for_each(|token_hash| self.tokens.remove(token_hash))
             }
+            Decision::SweepTokens(team_id) => self.tokens.sweep_team(team_id),
             Decision::Seal { seal, suspect_keys, description } => {
                 self.header.seal = Some(seal);
                 for key_index in suspect_keys {
@@ -499,7 +500,7 @@ impl LedgerState {
                     self.end_rule_votes(team_id, &name);
                 }
                 self.remove_login_rule(&name);
-                self.tokens.remove_logins(team_id, &name);
+                self.tokens.remove_logins(team_id, &name, self.header.has_version_6());
             }
             AdminEvent::RevokeCertificates(revoked) => {
                 self.end_certificate_votes(&revoked);

@@ -200,6 +200,8 @@ pub enum Decision {
     AbandonGeneration(u8),
     /// Sets [`super::RecoveryState::absent_seed_ids`]. Since cluster version 6.
     SetAbsentSeedIds(BTreeMap<super::CeilingId, SeedId>),
+    /// Removes the next tokens that the deletion of a rule or of the team has ended. Since cluster version 6.
+    SweepTokens(TeamId),
 }
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
@@ -575,6 +577,7 @@ impl Decision {
             Self::PlaceStores(placement) if placement.find_redirected_heads().is_some() => 6,
             Self::SetLedgerFull(_) | Self::PlaceStores(_) => 5,
             Self::AnchorPrefix(_) | Self::RewrapSeeds(_) => 5,
+            Self::SweepTokens(_) => 6,
             Self::PlaceVersion4Stores(_)
             | Self::SetCoveredPosition(_)
             | Self::ArchiveTrees { .. } => 3,

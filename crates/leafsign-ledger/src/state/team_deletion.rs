@@ -38,7 +38,7 @@ impl LedgerState {
                     .remove(&team_id);
             }
         }
-        self.tokens.remove_team(team_id);
+        self.tokens.remove_team(team_id, self.header.has_version_6());
         self.team_rates.remove_team(team_id);
         self.controls.approvals.remove_team(team_id);
         let team = self.teams.get_mut(team_id)?;

@@ -2,6 +2,7 @@
 
 mod login_cache;
 mod login_guards;
+mod sweeps;
 
 use std::ops::Bound;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use smallvec::SmallVec;
 pub use self::login_cache::LoginTicket;
 use self::login_cache::{LoginCache, create_tombstone_hash};
 use self::login_guards::LoginGuards;
+use self::sweeps::Sweeps;
 use super::LedgerState;
 use super::check::{CheckFailure, ensure};
 use super::decision::access::{TokenCreation, TokenProfile};
@@ -50,6 +52,7 @@ pub struct Tokens {
     person_counts: RedBlackTreeMapSync<(TeamId, u128), usize>,
     pub login_cache: LoginCache,
     pub guards: LoginGuards,
+    sweeps: Sweeps,
     /// By credential ID, the token that has replaced a rotated one, from cluster version 6 on.
     successors: RedBlackTreeMapSync<u64, TokenHash>,
     /// By [`Token::cache_sequence`].
@@ -61,7 +64,7 @@ pub struct Tokens {
 /// The encoding of [`Tokens`] before cluster version 5, which has no profiles.
 pub struct Version4Tokens(pub Tokens);
 
-/// The encoding of [`Tokens`] at cluster version 5, which has no guards and no successors.
+/// The encoding of [`Tokens`] at cluster version 5, which has no guards, successors or sweeps.
 pub struct Version5Tokens(pub Tokens);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -181,14 +184,14 @@ impl Token {
 impl Tokens {
     /// Returns the token, even if it is expired or revoked.
     pub fn get(&self, token_hash: &TokenHash) -> Option<&Token> {
-        self.tokens.get(token_hash)
+        self.tokens.get(token_hash).filter(|token| !self.sweeps.has_ended(token))
     }
 
     /// Returns the token whose public ID is `id`, even if it is expired or revoked.
     pub fn find_by_id(&self, team_id: TeamId, id: &str) -> Option<(&TokenHash, &Token)> {
         let credential_id = u64::from_be_bytes(hex::FromHex::from_hex(id).ok()?);
         let token_hash = self.hashes_by_id.get(&(team_id, credential_id))?;
-        Some((token_hash, &self.tokens[token_hash]))
+        Some((token_hash, self.get(token_hash)?))
     }
 
     /// Returns the tokens of all teams that have `credential_id`, even expired or revoked ones, in order.
@@ -213,10 +216,11 @@ impl Tokens {
         team_id: TeamId,
         after: Option<u64>,
     ) -> impl Iterator<Item = (&TokenHash, &Token)> {
-        self.list_with_revoked(team_id, after).filter(|(_, token)| !token.is_revoked)
+        self.list_with_revoked(team_id, after)
+            .filter(|(_, token)| !token.is_revoked && !self.sweeps.has_ended(token))
     }
 
-    /// Like [`Self::list_for_team`], with the revoked tokens, so that each item takes a bounded time.
+    /// Like [`Self::list_for_team`], with the revoked and the ended tokens, so that each item takes a bounded time.
     pub fn list_with_revoked(
         &self,
         team_id: TeamId,
@@ -274,13 +278,19 @@ impl Tokens {
         Vec::from_iter(tokens.map(|(hash, _)| *hash)).iter().for_each(|hash| self.revoke(hash));
     }
 
-    pub(super) fn remove_team(&mut self, team_id: TeamId) {
+    pub(super) fn remove_team(&mut self, team_id: TeamId, has_version_6: bool) {
+        if has_version_6 {
+            return self.start_sweep(team_id, None);
+        }
         let tokens = self.list_with_revoked(team_id, None);
         Vec::from_iter(tokens.map(|(hash, _)| *hash)).iter().for_each(|hash| self.remove(hash));
     }
 
-    pub(super) fn remove_logins(&mut self, team_id: TeamId, rule_name: &str) {
+    pub(super) fn remove_logins(&mut self, team_id: TeamId, rule_name: &str, has_version_6: bool) {
         self.login_cache.record_rule_deletion(rule_name);
+        if has_version_6 {
+            return self.start_sweep(team_id, Some(rule_name));
+        }
         let has_rule = |id| self.logins.get(id).is_some_and(|login| login.rule_name == rule_name);
         let tokens = self.hashes_by_id.range((team_id, 0)..=(team_id, u64::MAX));
         let token_hashes = Vec::from_iter(tokens.filter(|it| has_rule(it.0)).map(|it| *it.1));
@@ -316,14 +326,17 @@ impl Tokens {
     }
 
     pub(super) fn remove(&mut self, token_hash: &TokenHash) {
-        if let Some(credential_id) = self.get(token_hash).map(|token| token.credential_id) {
-            self.successors.remove_mut(&credential_id);
+        if let Some(token) = self.tokens.get(token_hash) {
+            self.successors.remove_mut(&token.credential_id);
+            if self.sweeps.has_ended(token) {
+                self.guards.record_removal(token);
+            }
         }
         self.remove_indexed(token_hash);
     }
 
     fn remove_indexed(&mut self, token_hash: &TokenHash) {
-        if let Some(token) = self.get(token_hash).cloned() {
+        if let Some(token) = self.tokens.get(token_hash).cloned() {
             self.hashes_by_id.remove_mut(&(token.team_id, token.credential_id));
             self.logins.remove_mut(&(token.team_id, token.credential_id));
             token.cache_sequence.iter().for_each(|it| _ = self.cached_hashes.remove_mut(it));
@@ -385,14 +398,16 @@ fn list_person_ids(person: &Person) -> impl Iterator<Item = u128> + use<> {
 
 impl Serialize for Tokens {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (Version5Tokens(self.clone()), &self.guards, &self.successors).serialize(serializer)
+        (Version5Tokens(self.clone()), &self.guards, &self.successors, &self.sweeps)
+            .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Tokens {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (Version5Tokens(tokens), guards, successors) = Deserialize::deserialize(deserializer)?;
-        Ok(Self { guards, successors, ..tokens })
+        let (Version5Tokens(tokens), guards, successors, sweeps) =
+            Deserialize::deserialize(deserializer)?;
+        Ok(Self { guards, successors, sweeps, ..tokens })
     }
 }
 
@@ -449,6 +464,7 @@ impl LedgerState {
         let is_valid = role != TokenRole::Approver || self.is_approver_source(&token);
         ensure(is_valid, CheckFailure::ForbiddenByControls)?;
         self.contexts.remove_credential(token.credential_id);
+        self.tokens.sweeps.record_creation(&token);
         self.tokens.insert(token_hash, token);
         Ok(())
     }

@@ -11,6 +11,7 @@ use leafsign_protocol::{DeviceProfile, Refusal, Sectors, TeamId, TokenHash};
 use super::approvals::{self, authorize_events};
 use super::controls;
 use super::entry::{EntryBuilder, Event};
+use super::growth_budget::GrowthBudget;
 use super::logins::{Logins, create_login_rule, decide_login, delete_login_rule};
 use super::operations::{find_outcome, record_outcome};
 use super::prebuilding::check_prebuilt_leaves;
@@ -144,7 +145,7 @@ pub(super) fn decide_admin_request(
                         .for_each(|it| entry.decide_change(operation_id, Some(token_hash), it))
                 })
         }
-        request => create_events(entry.get_state(), token_hash, request)
+        request => create_events(entry, &mut logins.growth_budget, token_hash, request)
             .and_then(|events| {
                 if creates_token {
                     let team_id = entry.get_state().authenticate(token_hash)?.team_id;
@@ -262,10 +263,12 @@ pub(super) fn decide_key_creation(
 
 /// Authorizes a change other than a login.
 fn create_events(
-    state: &LedgerState,
+    entry: &EntryBuilder,
+    growth_budget: &mut GrowthBudget,
     caller_hash: &TokenHash,
     request: AdminRequest,
 ) -> Result<Vec<Event>, Refusal> {
+    let state = entry.get_state();
     let create = |team: &str, token_hash, lifetime_seconds, role, label| {
         let creator = state.authenticate_maintainer(caller_hash, team)?.into();
         create_token(
@@ -294,7 +297,7 @@ fn create_events(
             rotate_token(state, caller_hash, token_hash)?
         }
         AdminRequest::RequestApproval(spec) => {
-            Vec::from_iter(approvals::request_approval(state, caller_hash, &spec)?)
+            Vec::from_iter(approvals::request_approval(entry, growth_budget, caller_hash, &spec)?)
         }
         AdminRequest::Approve(id) => Vec::from_iter(approvals::approve(state, caller_hash, id)?),
         AdminRequest::Reject(id) => vec![approvals::reject(state, caller_hash, id)?],

@@ -7,6 +7,7 @@ use leafsign_protocol::operation::derive_id;
 use leafsign_protocol::{ADMIN_TEAM, Refusal, TokenHash};
 
 use super::entry::{EntryBuilder, Event};
+use super::growth_budget::GrowthBudget;
 use super::logins::describe_rule;
 use crate::state::{
     AdminEvent, Approval, ApprovalRequest, ControlEvent, LedgerState, Quorum, Subject, Token,
@@ -19,10 +20,12 @@ const MAX_NAMED_KEY_COUNT: usize = 100;
 
 /// Returns no event if the caller's earlier request for these messages is still unused.
 pub fn request_approval(
-    state: &LedgerState,
+    entry: &EntryBuilder,
+    budget: &mut GrowthBudget,
     token_hash: &TokenHash,
     spec: &ApprovalSpec,
 ) -> Result<Option<Event>, Refusal> {
+    let (state, now) = (entry.get_state(), entry.get_now().monotonic);
     let token = state.authenticate_signer(token_hash)?;
     let subject = state.create_subject(spec)?;
     let key = state.get_key(state.find_granted_key(token.team_id, &spec.key)?);
@@ -38,6 +41,7 @@ pub fn request_approval(
     if state.full_since_index.is_some() {
         return Err(Refusal::LedgerFull);
     }
+    budget.check_approval_request(now, token.team_id)?;
     let seconds = spec.expires_in_seconds.unwrap_or(DEFAULT_APPROVAL_SECONDS);
     let request = create_request(state, token, subject, None, quorum, &spec.reason, seconds)?;
     let messages = spec.messages.iter();
@@ -50,6 +54,7 @@ pub fn request_approval(
         spec.reason,
         Vec::from_iter(messages).join(", ")
     );
+    budget.charge_approval_request(now, token.team_id, description.len());
     Ok(Some((AdminEvent::Control(ControlEvent::RequestApproval(request)), description)))
 }
 

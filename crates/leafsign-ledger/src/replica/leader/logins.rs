@@ -121,7 +121,7 @@ pub fn decide_login(
     rule_index.update_rules(&entry.get_state().login_rules);
     let (state, token_hash) = (entry.get_state(), login.token_hash);
     let tokens = &state.tokens;
-    if tokens.guards.may_have_deleted(login, operation_id) {
+    if tokens.may_have_deleted(login, operation_id) {
         return Err(Refusal::OperationExpired);
     }
     let rules = list_login_rules(state, rule_index, login)?;

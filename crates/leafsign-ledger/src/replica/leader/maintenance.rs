@@ -68,6 +68,13 @@ pub fn remove_expired_tokens(entry: &mut EntryBuilder) {
     }
 }
 
+/// Runs one step of the removal of the tokens whose rule or team is deleted.
+pub fn sweep_ended_tokens(entry: &mut EntryBuilder) {
+    if let Some(team_id) = entry.get_state().tokens.find_unswept_team() {
+        entry.decide(Decision::SweepTokens(team_id));
+    }
+}
+
 /// Raises the cluster's version to one that every slot supports. It waits for each former store to be
 /// fenced, since a restore on one would reuse leaves of generation 0, and for the records of an earlier
 /// release's move.

@@ -61,6 +61,7 @@ impl Leader {
         }
         maintenance::remove_expired_tokens(entry);
         self.key_identifiers.add_next_keys(entry.get_state());
+        maintenance::sweep_ended_tokens(entry);
         self.key_identifiers.log_absent_seeds(entry, context.stores);
         let finished_count = self.round_count - self.rounds.len() as u64;
         self.logins.admission.remove_evicted_logins(entry, self.round_count, finished_count);

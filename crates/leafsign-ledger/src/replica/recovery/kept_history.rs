@@ -104,6 +104,7 @@ impl KeptHistory {
             | Decision::SetDestinationStores { .. }
             | Decision::RecordBackup { .. }
             | Decision::RemoveTokens { .. }
+            | Decision::SweepTokens(_)
             | Decision::RaiseVersion { .. }
             | Decision::Checkpoint
             | Decision::CheckDigest(_)

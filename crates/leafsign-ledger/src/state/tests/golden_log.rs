@@ -174,6 +174,7 @@ fn create_log() -> Vec<Entry> {
         Decision::SetDestinationStores { store_ids: [3].into() },
         Decision::RecordBackup { index: 4, wall_time_ms: 5 },
         Decision::RemoveTokens { token_hashes: vec![token_hash] },
+        Decision::SweepTokens(team_id),
         Decision::RaiseVersion { cluster_version: CLUSTER_VERSION },
         Decision::PlaceVersion4Stores(Box::default()),
         Decision::PlaceStores(Box::default()),

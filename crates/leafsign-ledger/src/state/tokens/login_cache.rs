@@ -157,6 +157,7 @@ impl LedgerState {
             Arc::make_mut(&mut cache.deleted_rules).retain(|_, deletion| is_needed(deletion));
         }
         self.contexts.remove_credential(token.credential_id);
+        self.tokens.sweeps.record_creation(&token);
         self.tokens.insert(token_hash, token);
         Ok(())
     }

@@ -5,7 +5,6 @@
 //! the highest start time of each rule's cached logins, and for a while after the rule's deletion
 //! also the IDs of its tokens.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use leafsign_protocol::login::{Login, LoginRule};
@@ -13,6 +12,7 @@ use leafsign_protocol::operation::{OPERATION_LIFETIME_MS, get_start_time_ms};
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Serialize};
 
+use super::{Token, Tokens};
 use crate::state::{ADMIN_TEAM_ID, LedgerState};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -27,13 +27,13 @@ pub struct LoginGuards {
     disabled_names: RedBlackTreeSetSync<String>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct DeletedRule {
     rule: LoginRule,
     /// The highest start time of the logins that it has cached.
     start_time_ms: u64,
-    /// Of its tokens. `None` if the cache has evicted a login whose copy may not have expired.
-    credential_ids: Option<BTreeSet<u64>>,
+    /// Of its removed tokens. `None` if the cache has evicted a login whose copy may not have expired.
+    credential_ids: Option<RedBlackTreeSetSync<u64>>,
 }
 
 impl LoginGuards {
@@ -42,15 +42,14 @@ impl LoginGuards {
         self.start_times.get(name).is_some_and(|time_ms| starts_by(operation_id, *time_ms))
     }
 
-    /// Returns whether a deleted rule may have cached `login`.
-    pub fn may_have_deleted(&self, login: &Login, operation_id: u128) -> bool {
-        self.deleted_rules.iter().any(|deleted| {
-            let has_token =
-                |ids: &BTreeSet<u64>| ids.contains(&login.token_hash.to_credential_id());
-            starts_by(operation_id, deleted.start_time_ms)
-                && deleted.credential_ids.as_ref().is_none_or(has_token)
-                && deleted.rule.matches(login)
-        })
+    /// Call it when an ended token is removed.
+    pub(super) fn record_removal(&mut self, token: &Token) {
+        let rule_name = token.login.as_ref().map(|login| &login.rule_name);
+        for deleted in self.deleted_rules.iter_mut().filter(|it| Some(&it.rule.name) == rule_name) {
+            if let Some(ids) = &mut Arc::make_mut(deleted).credential_ids {
+                ids.insert_mut(token.credential_id);
+            }
+        }
     }
 
     pub fn is_disabled(&self, name: &str) -> bool {
@@ -59,6 +58,21 @@ impl LoginGuards {
 
     pub(in crate::state) fn enable_rule(&mut self, name: &str) {
         self.disabled_names.remove_mut(name);
+    }
+}
+
+impl Tokens {
+    /// Returns whether a deleted rule may have cached `login`.
+    pub fn may_have_deleted(&self, login: &Login, operation_id: u128) -> bool {
+        let has_token = |ids: &RedBlackTreeSetSync<u64>| {
+            ids.contains(&login.token_hash.to_credential_id())
+                || self.tokens.get(&login.token_hash).is_some_and(|it| self.sweeps.has_ended(it))
+        };
+        self.guards.deleted_rules.iter().any(|deleted| {
+            starts_by(operation_id, deleted.start_time_ms)
+                && deleted.credential_ids.as_ref().is_none_or(has_token)
+                && deleted.rule.matches(login)
+        })
     }
 }
 
@@ -71,7 +85,7 @@ impl LedgerState {
         };
         let tokens = &self.tokens;
         let sequence = tokens.login_cache.get_first_sequence().checked_sub(1);
-        let evicted = sequence.and_then(|it| tokens.get(tokens.cached_hashes.get(&it)?));
+        let evicted = sequence.and_then(|it| tokens.tokens.get(tokens.cached_hashes.get(&it)?));
         let evicted_time_ms = evicted.map_or(0, |token| token.created_at_ms);
         let (guards, now_ms) = (&mut self.tokens.guards, self.call_clock.get_time_ms());
         guards.evicted_login_time_ms = guards.evicted_login_time_ms.max(evicted_time_ms);
@@ -94,15 +108,11 @@ impl LedgerState {
     fn create_deleted_rule(&self, name: &str) -> Option<DeletedRule> {
         let (rule, guards) = (self.login_rules.get(name)?, &self.tokens.guards);
         let start_time_ms = *guards.start_times.get(name)?;
-        let tokens = self.tokens.list_with_revoked(self.teams.find_team(&rule.team).ok()?, None);
-        let tokens =
-            tokens.filter(|(_, token)| token.login.as_ref().is_some_and(|it| it.rule_name == name));
         // A start time can be one lifetime ahead of the login's creation.
         let has_every_token =
             self.get_expiry_time_ms().saturating_sub(guards.evicted_login_time_ms)
                 > 2 * OPERATION_LIFETIME_MS;
-        let credential_ids =
-            has_every_token.then(|| tokens.map(|(_, token)| token.credential_id).collect());
+        let credential_ids = has_every_token.then(RedBlackTreeSetSync::default);
         Some(DeletedRule { rule: rule.clone(), start_time_ms, credential_ids })
     }
 

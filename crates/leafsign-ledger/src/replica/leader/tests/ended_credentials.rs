@@ -1,5 +1,7 @@
 //! A credential that has ended stays so, and each copy of a call gets the first one's status.
 
+mod team_bounds;
+
 use leafsign_protocol::admin::approvals::{ApprovalSpec, MessageSpec};
 use leafsign_protocol::admin::{KeyUpdate, TeamUpdate, TokenRole};
 use leafsign_protocol::login::{Login, LoginRule};
@@ -7,7 +9,7 @@ use leafsign_protocol::operation::CallIdentity;
 
 use super::logins::{create_evicted_login, create_login};
 use super::*;
-use crate::state::{CLUSTER_VERSION, EpochCause, Restore, Token, TokenKind, TokenLogin};
+use crate::state::{CLUSTER_VERSION, EpochCause, Restore, TokenKind};
 
 const ISSUER: &str = "https://issuer.example";
 const LOGIN_TOKEN: TokenHash = TokenHash([5; 32]);
@@ -337,22 +339,4 @@ fn known_issue_refuses_a_login_that_no_issuer_has_signed() {
     let mut harness = Harness::with_current_version();
     let result = harness.send_call(&harness.start_login());
     assert!(result.is_err(), "known issue: the ledger has accepted claims without their signature");
-}
-
-#[test]
-#[should_panic(expected = "known issue: one step has removed every login")]
-fn known_issue_deletion_of_a_rule_removes_a_bounded_count_of_logins_per_step() {
-    let mut harness = Harness::with_current_version();
-    for number in 0..10_000 {
-        let token_hash = TokenHash::from_token(&number.to_string());
-        let login = TokenLogin { rule_name: "rule".into(), ..TokenLogin::default() };
-        let team_id = harness.applied.state.teams.find_team("camera").unwrap();
-        let token =
-            Token { login: Some(login.into()), ..Token::new(&token_hash, team_id, 0, None) };
-        harness.applied.state.tokens.insert(token_hash, token);
-    }
-    let mut harness = Harness::from_fixture(harness.applied, Policy::default());
-    harness.run_admin(ADMIN_TOKEN, AdminRequest::DeleteLoginRule { name: "rule".into() }).unwrap();
-    let login_count = harness.applied.state.tokens.count_all_logins();
-    assert!(login_count > 0, "known issue: one step has removed every login");
 }
