@@ -78,12 +78,10 @@ pub(crate) async fn fetch_usable_leaf_count(client: &Client, key: &str) -> Resul
 }
 
 fn count_usable_leaves(key: &KeyStatus, team: &TeamStatus) -> u64 {
-    let key_count =
-        (key.leased + key.remaining).saturating_sub(key.recovery_leaves + key.held_leaves);
     let team_count = team.leaf_quota.map(|quota| quota.saturating_sub(team.spent));
     let grant_count =
         team.grant_quotas.get(&key.name).map(|it| it.leaf_quota.saturating_sub(it.spent));
-    team_count.into_iter().chain(grant_count).fold(key_count, u64::min)
+    team_count.into_iter().chain(grant_count).fold(key.count_usable_leaves(), u64::min)
 }
 
 #[cfg(test)]

@@ -471,6 +471,14 @@ pub struct KeyStatus {
     pub retired: bool,
 }
 
+impl KeyStatus {
+    /// Returns how many new messages the key can sign without a release or a new generation.
+    pub fn count_usable_leaves(&self) -> u64 {
+        let unusable_count = self.recovery_leaves + self.held_leaves;
+        if self.retired { 0 } else { (self.leased + self.remaining).saturating_sub(unusable_count) }
+    }
+}
+
 /// Keys in name order.
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct KeyPage {

@@ -331,6 +331,7 @@ fn format_status(key: &KeyStatus) -> String {
             format!("{} for later generations", format_share(key.recovery_leaves, key.capacity)),
         ),
         ("held back", format!("{} leaves", HumanCount(key.held_leaves))),
+        ("usable", format!("{} signatures left", HumanCount(key.count_usable_leaves()))),
         (
             "max_rate",
             format!(

@@ -14,13 +14,14 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
 const SCRIPT_TYPE: &str = "text/javascript; charset=utf-8";
 
 /// The path, the media type and the content of each file.
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: [(&str, &str, &str); 10] = [
     ("/ui", "text/html; charset=utf-8", include_str!("ui/index.html")),
     ("/ui/style.css", "text/css; charset=utf-8", include_str!("ui/style.css")),
     ("/ui/icon.svg", "image/svg+xml", include_str!("ui/icon.svg")),
     ("/ui/api.js", SCRIPT_TYPE, include_str!("ui/api.js")),
     ("/ui/approvals.js", SCRIPT_TYPE, include_str!("ui/approvals.js")),
     ("/ui/audit.js", SCRIPT_TYPE, include_str!("ui/audit.js")),
+    ("/ui/digests.js", SCRIPT_TYPE, include_str!("ui/digests.js")),
     ("/ui/dom.js", SCRIPT_TYPE, include_str!("ui/dom.js")),
     ("/ui/keys.js", SCRIPT_TYPE, include_str!("ui/keys.js")),
     ("/ui/main.js", SCRIPT_TYPE, include_str!("ui/main.js")),

@@ -8,8 +8,8 @@ use crate::signing_fixture::Fixture;
 const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/approvers_page.py");
 const MARKUP: &str = "<img src=x onerror=alert(1)><b>bold</b>";
 
-/// Requests two approvals, and runs the script with `option`. Returns its output, and the requester's token.
-fn run_browser(fixture: &Fixture, option: &str) -> (String, String) {
+/// Requests two approvals, and runs the script with `option`. Returns the requester's token.
+fn run_browser(fixture: &Fixture, option: &str) -> String {
     fixture.sign_batch_on(0, "earlier", 149);
     let create_approver = |name| {
         fixture.run_shell(&format!(
@@ -45,32 +45,32 @@ fn run_browser(fixture: &Fixture, option: &str) -> (String, String) {
 
     // The browser trusts this signer's key, and no other.
     let certificate_path = signer.config_path.with_file_name("certificate.pem");
-    let output = fixture.run_shell(&format!(
+    fixture.run_shell(&format!(
         "hash=$(openssl x509 -in {certificate_path:?} -pubkey -noout | openssl pkey -pubin -outform der |
             openssl dgst -sha256 -binary | base64)
-        python3 {SCRIPT:?} {endpoint} $hash {} {} {option}",
+        REQUESTER_TOKEN={} python3 -B {SCRIPT:?} {endpoint} $hash {} {} {option}",
+        token.trim(),
         first_token.trim(),
         second_token.trim()
     ));
-    (output, token)
+    token
 }
 
 #[test]
 fn two_people_approve_a_release_in_a_browser() {
     let fixture = Fixture::start("h10w1");
-    let (_, token) = run_browser(&fixture, "");
+    let token = run_browser(&fixture, "");
     let sign = format!("LEAFSIGN_TOKEN={} leafsign sign --key rom", token.trim());
     fixture.run_shell(&format!("{sign} image-1.bin"));
     fixture.assert_failure(&format!("printf 'image 20' > other; {sign} other"), 1, "approv");
 }
 
 #[test]
-#[should_panic(expected = "known issue: the page counts the matches of an earlier choice of files")]
-fn known_issue_counts_only_the_matches_of_the_files_that_are_chosen_now() {
-    let (text, _) = run_browser(&Fixture::start("h10w1"), "--choose-files-twice");
-    assert!(text.contains("Your files match"), "{text}");
-    assert!(
-        text.contains("Your files match 1 of 12"),
-        "known issue: the page counts the matches of an earlier choice of files: {text}"
-    );
+fn review_shows_the_present_matches_and_the_outcome_of_each_vote() {
+    run_browser(&Fixture::start("h10w1"), "--reviews");
+}
+
+#[test]
+fn search_and_keys_agree_with_the_commands_and_outlast_an_outage() {
+    run_browser(&Fixture::start("h10w1"), "--searches");
 }

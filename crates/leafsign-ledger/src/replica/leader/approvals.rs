@@ -1,11 +1,14 @@
 //! Decides requests for approvals and votes, and holds back the changes that need approvals.
 
+mod previous_values;
+
 use std::sync::Arc;
 
 use leafsign_protocol::admin::approvals::{ApprovalId, ApprovalSpec, DEFAULT_APPROVAL_SECONDS};
 use leafsign_protocol::operation::derive_id;
 use leafsign_protocol::{ADMIN_TEAM, Refusal, TokenHash};
 
+use self::previous_values::describe_previous_values;
 use super::entry::{EntryBuilder, Event};
 use super::growth_budget::GrowthBudget;
 use super::logins::describe_rule;
@@ -106,6 +109,10 @@ pub fn authorize_events(
             description += &format!(", with approval {} by {names:?}", approval.request.id);
         }
         return Ok(vec![(AdminEvent::Control(ControlEvent::ApplyApproved(events)), description)]);
+    }
+    let values = Vec::from_iter(events.iter().filter_map(|it| describe_previous_values(state, it)));
+    if !values.is_empty() {
+        description += &format!("; the values at this request are ({})", values.join(", "));
     }
     if state.header.has_version_6() {
         description += &describe_affected_keys(state, &events);

@@ -1,6 +1,7 @@
 // The pending approvals, and the dialog in which an approver reviews one and votes.
 
 import { callApi, fetchAllItems } from "./api.js";
+import { computeMessageDigests } from "./digests.js";
 import {
   createButton,
   createChips,
@@ -14,20 +15,33 @@ import {
 } from "./dom.js";
 
 const PREVIEW_MESSAGE_COUNT = 3;
+const MAX_NAMED_MESSAGE_COUNT = 20;
+const STATE_CLASSES = { pending: "warning", approved: "success", used: "success" };
 
 /** The approvals as they are shown. A refresh that changes none keeps the focus and the selection. */
 let shownJson = null;
+/** The reply of `/v1/me`. */
+let caller = null;
+
+export function setCaller(token) {
+  caller = token;
+}
 
 export async function refreshApprovals() {
-  const approvals = await fetchAllItems("/v1/approvals", "approvals", { state: "pending" });
-  approvals.sort((a, b) => b.can_approve - a.can_approve || a.created_at_ms - b.created_at_ms);
-  const openCount = approvals.filter((approval) => approval.can_approve).length;
+  const [pending, approved] = await Promise.all(
+    ["pending", "approved"].map((state) => fetchAllItems("/v1/approvals", "approvals", { state })),
+  );
+  pending.sort((a, b) => b.can_approve - a.can_approve || a.created_at_ms - b.created_at_ms);
+  approved.sort((a, b) => a.created_at_ms - b.created_at_ms);
+  const openCount = pending.filter((approval) => approval.can_approve).length;
   setNotice(getElement("open-count"), openCount > 0 ? openCount : null);
-  const json = JSON.stringify(approvals);
+  const json = JSON.stringify([pending, approved]);
   if (json !== shownJson) {
     shownJson = json;
-    const emptyNotice = approvals.length === 0 && createElement("p.card.empty", "No request waits for approval.");
-    setChildren(getElement("approval-list"), approvals.map(createCard), emptyNotice);
+    const emptyNotice = pending.length === 0 && createElement("p.card.empty", "No request waits for approval.");
+    setChildren(getElement("approval-list"), pending.map(createCard), emptyNotice);
+    const heading = approved.length > 0 && createElement("h1", "Approved, and not used up");
+    setChildren(getElement("approved-list"), heading, approved.map(createCard));
   }
 }
 
@@ -53,18 +67,24 @@ function createSummary(approval) {
       ? [`Sign ${formatCount(approval.message_count, "message")} with `, createElement("code", approval.key)]
       : ["Change: ", createElement("bdi", approval.change)];
   const fields = [
+    ["ID", [createElement("code", approval.id)]],
     ["Requested by", [createElement("bdi", requester.person ?? `token ${requester.token_id}`), ` of team ${approval.team}`]],
     ["Verified login", createChips(requester.claims)],
     ["Stated reason", approval.reason ? [createElement("bdi", approval.reason)] : []],
     ["Approved by", votes.map((vote) => createElement("bdi.chip", vote.person))],
+    ["Rejected by", approval.rejected_by ? [createElement("bdi", approval.rejected_by)] : []],
     ["Requested at", [`${formatTime(approval.created_at_ms)} UTC`]],
     ["Expires", [`${formatTime(approval.expires_at_ms)} UTC, ${formatRelativeTime(approval.expires_at_ms)}`]],
   ];
   const createField = ([name, values]) => [createElement("dt", name), createElement("dd", values)];
   const progress = `${votes.length} of ${formatCount(approval.required_approvals, "approval")}`;
+  const badge = createElement(
+    `span.badge.${STATE_CLASSES[approval.state] ?? "failure"}`,
+    approval.state === "pending" ? progress : approval.state,
+  );
   return createElement(
     "div",
-    createElement("div.toolbar", createElement("h2", title), createElement("span.badge.warning", progress)),
+    createElement("div.toolbar", createElement("h2", title), badge),
     createElement("dl", fields.filter(([, values]) => values.length > 0).flatMap(createField)),
   );
 }
@@ -77,87 +97,148 @@ function createMessageItem({ name, digest }) {
 
 /** The list has only the first messages of each approval, and a vote covers all of them. */
 async function openReview(id) {
-  const approval = await callApi(`/v1/approvals/${id}`);
-  const dialog = getElement("review");
-  const messageList = createElement("ul.messages", approval.messages.map(createMessageItem));
-  const errorNotice = createElement("p.notice.failure");
-  errorNotice.role = "alert";
-  errorNotice.hidden = true;
-
-  const submitVote = async (action) => {
-    voteButtons.forEach((button) => (button.disabled = true));
-    try {
-      setNotice(getElement("vote-result"), describeVote(await callApi(`/v1/approvals/${id}/${action}`, { method: "POST" })));
-      dialog.close();
-    } catch (error) {
-      const isRefused = error.status >= 400 && error.status < 500;
-      setNotice(errorNotice, `${isRefused ? "Refused" : "Your vote may not have arrived"}: ${error.message}`);
-      voteButtons.forEach((button) => (button.disabled = false));
-    }
-    await refreshApprovals();
-  };
-  const voteButtons = [
-    createButton("button.danger", "Reject", () => submitVote("reject")),
-    createButton("button.primary", "Approve", () => submitVote("approve")),
-  ];
-  const closeButton = createButton("button", "Close", () => dialog.close());
-  closeButton.autofocus = true;
-  const cannotVote = createElement("span.muted", "You have voted, made this request, or are not among its approvers.");
-  setChildren(
-    dialog,
-    createSummary(approval),
-    approval.messages.length > 0 && [messageList, createFileCheck(messageList)],
-    errorNotice,
-    createElement("footer", closeButton, approval.can_approve ? createElement("span.actions", voteButtons) : cannotVote),
-  );
   setNotice(getElement("vote-result"), null);
+  showReview(await callApi(`/v1/approvals/${id}`), null);
+  const dialog = getElement("review");
   dialog.showModal();
   // The buttons follow the last message, so an approver passes every one.
   dialog.scrollTop = 0;
 }
 
-function describeVote({ state, approvals, required_approvals: requiredCount }) {
-  if (state === "pending") {
-    return `Your approval counts. The request needs ${requiredCount - approvals.length} more.`;
-  }
-  return `The request is ${state}.`;
+function showReview(approval, errorText) {
+  const [dialog, path] = [getElement("review"), `/v1/approvals/${approval.id}`];
+  const messageList = createElement("ul.messages", approval.messages.map(createMessageItem));
+  const errorNotice = createElement("p.notice.failure");
+  errorNotice.role = "alert";
+
+  const showError = (text) => {
+    setNotice(errorNotice, text);
+    errorNotice.scrollIntoView({ block: "center" });
+  };
+  const submitVote = async (action) => {
+    voteButtons.forEach((button) => (button.disabled = true));
+    try {
+      const [className, text] = describeVote(action, await callApi(`${path}/${action}`, { method: "POST" }));
+      getElement("vote-result").className = `notice ${className}`;
+      setNotice(getElement("vote-result"), text);
+      dialog.close();
+    } catch (error) {
+      const isRefused = error.status >= 400 && error.status < 500;
+      const text = `${isRefused ? "Refused" : "Your vote may not have arrived"}: ${error.message}`;
+      showError(text);
+      voteButtons.forEach((button) => (button.disabled = false));
+      // The request can have ended since the review was opened, and the dialog can show another one by now.
+      const latest = await callApi(path).catch(() => approval);
+      if (errorNotice.isConnected && JSON.stringify(latest) !== JSON.stringify(approval)) {
+        showReview(latest, text);
+      }
+      if (!dialog.open || !dialog.textContent.includes(approval.id)) {
+        throw new Error(text);
+      }
+    }
+    await refreshApprovals();
+  };
+  const voteButtons = [
+    canReject(approval) && createButton("button.danger", "Reject", () => submitVote("reject")),
+    approval.can_approve && createButton("button.primary", "Approve", () => submitVote("approve")),
+  ].filter(Boolean);
+  const closeButton = createButton("button", "Close", () => dialog.close());
+  closeButton.autofocus = true;
+  setChildren(
+    dialog,
+    createSummary(approval),
+    approval.messages.length > 0 && [messageList, createFileCheck(messageList)],
+    errorNotice,
+    createElement(
+      "footer",
+      closeButton,
+      !approval.can_approve && createElement("span.muted", explainMissingVote(approval)),
+      createElement("span.actions", voteButtons),
+    ),
+  );
+  showError(errorText);
 }
 
-/** Returns a file chooser that marks the items of `messageList` that are the chosen files. */
+/** The ledger decides. This only leaves out the button for those whom it always refuses. */
+function canReject({ state, team }) {
+  const isAllowed = ["admin", "manager", "approver"].includes(caller.role) || (caller.role !== "auditor" && caller.team === team);
+  return isAllowed && ["pending", "approved"].includes(state);
+}
+
+function hasOwnVote({ approvals: votes }) {
+  return votes.some((vote) => vote.person.toLowerCase() === caller.owner?.toLowerCase());
+}
+
+function explainMissingVote(approval) {
+  if (approval.state !== "pending") {
+    return `The request is ${approval.state}.`;
+  }
+  return hasOwnVote(approval) ? "You have approved this request." : "You made this request, or are not among its approvers.";
+}
+
+/** Returns the class and the text of the notice for the reply to `action`. */
+function describeVote(action, approval) {
+  const { state, approvals: votes, required_approvals: requiredCount } = approval;
+  if (action === "approve" && !hasOwnVote(approval)) {
+    return ["warning", `Your approval was not recorded. The request is ${state}.`];
+  }
+  if (state === "pending") {
+    return ["success", `Your approval counts. The request needs ${requiredCount - votes.length} more.`];
+  }
+  return [action === "reject" ? "success" : (STATE_CLASSES[state] ?? "failure"), `The request is ${state}.`];
+}
+
+/** Returns a file chooser that marks the items of `messageList` by the files of its latest choice. */
 function createFileCheck(messageList) {
   const input = createElement("input");
   input.type = "file";
   input.multiple = true;
-  const results = createElement("div");
+  const [results, items] = [createElement("div"), [...messageList.children]];
+  let choiceCount = 0;
   input.addEventListener("change", async () => {
-    const [items, absentNames] = [[...messageList.children], []];
-    for (const file of input.files) {
-      const digests = await computeMessageDigests(await file.arrayBuffer());
-      const matches = items.filter((item) => digests.includes(item.dataset.digest));
-      matches.forEach((item) => item.classList.add("matched"));
-      if (matches.length === 0) {
-        absentNames.push(createElement("bdi.chip", file.name));
+    const [choiceNumber, files] = [++choiceCount, [...input.files]];
+    items.forEach((item) => item.classList.remove("matched", "unmatched"));
+    setChildren(results, files.length > 0 && createElement("p.muted", "Hashing…"));
+    const hashedFiles = [];
+    for (const file of files) {
+      const digests = await file.arrayBuffer().then(computeMessageDigests).catch(() => null);
+      if (choiceNumber !== choiceCount) {
+        return;
       }
+      hashedFiles.push({ name: file.name, digests });
     }
-    // A request can hide one more message among the expected ones.
-    const matchCount = messageList.querySelectorAll(".matched").length;
-    const text = `Your files match ${matchCount} of ${formatCount(items.length, "message")}.`;
-    setChildren(
-      results,
-      matchCount === items.length
-        ? createElement("p.notice.success", text)
-        : createElement("p.notice.warning", text, " An approval also covers the others."),
-      absentNames.length > 0 && createElement("p.notice.failure", "NOT in this request: ", absentNames),
-    );
+    if (files.length > 0) {
+      setChildren(results, compareFiles(items, hashedFiles));
+      results.scrollIntoView({ block: "nearest" });
+    }
   });
   const hint = "The requester chose these names; only the digests are approved. Compare them with your own files:";
   return createElement("div", createElement("label.file-check", hint, input), results);
 }
 
-/** Returns the digest of `bytes` as a message, and its digests after each `--prehash`. */
-async function computeMessageDigests(bytes) {
-  const prehashes = await Promise.all(["SHA-256", "SHA-384", "SHA-512"].map((name) => crypto.subtle.digest(name, bytes)));
-  const digests = await Promise.all(prehashes.map((prehash) => crypto.subtle.digest("SHA-256", prehash)));
-  const formatByte = (byte) => byte.toString(16).padStart(2, "0");
-  return [prehashes[0], ...digests].map((digest) => Array.from(new Uint8Array(digest), formatByte).join(""));
+/** Marks `items`, and returns the notices. The `digests` of an unreadable file are null. */
+function compareFiles(items, files) {
+  const fileDigests = new Set(files.flatMap((file) => file.digests ?? []));
+  const messageDigests = new Set(items.map((item) => item.dataset.digest));
+  const isMatched = (item) => fileDigests.has(item.dataset.digest);
+  items.forEach((item) => item.classList.add(isMatched(item) ? "matched" : "unmatched"));
+  const createNames = (selected) => selected.map((file) => createElement("bdi.chip", file.name));
+  const absentNames = createNames(files.filter((file) => file.digests?.every((digest) => !messageDigests.has(digest))));
+  const unreadNames = createNames(files.filter((file) => file.digests === null));
+  // A request can hide one more message among the expected ones.
+  const unmatchedItems = items.filter((item) => !isMatched(item));
+  const copyItem = (item) => item.cloneNode(true);
+  const hiddenCount = unmatchedItems.length - MAX_NAMED_MESSAGE_COUNT;
+  const text = `Your files match ${items.length - unmatchedItems.length} of ${formatCount(items.length, "message")}.`;
+  const isClean = absentNames.length + unreadNames.length === 0;
+  return [
+    unmatchedItems.length === 0
+      ? createElement(`p.notice.${isClean ? "success" : "warning"}`, text)
+      : createElement("p.notice.warning", text, " An approval also covers these, which match no file:"),
+    createElement("ul.messages.unmatched-list", unmatchedItems.slice(0, MAX_NAMED_MESSAGE_COUNT).map(copyItem)),
+    hiddenCount > 0 && createElement("p.muted", `and ${formatCount(hiddenCount, "more message")}`),
+    absentNames.length > 0 && createElement("p.notice.failure", "NOT in this request: ", absentNames),
+    unreadNames.length > 0 &&
+      createElement("p.notice.failure", "The browser cannot read these files; use `leafsign approval approve`: ", unreadNames),
+  ];
 }

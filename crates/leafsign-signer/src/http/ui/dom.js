@@ -1,7 +1,7 @@
 // Creates elements and formats values. Every string becomes a text node, never markup.
 
 /** Characters that are invisible, or that reorder the text around them. */
-const INVISIBLE_CHARACTERS = /[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu;
+const INVISIBLE_CHARACTERS = /[\p{Cc}\p{Cf}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}\u2800]/gu;
 const TIME_UNITS = [
   ["year", 365.25 * 86_400_000],
   ["month", 30.44 * 86_400_000],

@@ -11,7 +11,7 @@ let keys = [];
 
 export async function refreshKeys() {
   keys = await fetchAllItems("/v1/keys", "keys");
-  const getForecast = (key) => key.exhaustion_forecast_ms ?? Number.MAX_VALUE;
+  const getForecast = (key) => (key.retired ? null : key.exhaustion_forecast_ms) ?? Number.MAX_VALUE;
   keys.sort((a, b) => getForecast(a) - getForecast(b));
   showRows();
 }
@@ -30,7 +30,8 @@ function showRows() {
 }
 
 function createRow(key) {
-  const leftCount = Math.max(0, key.remaining + key.leased - key.recovery_leaves - key.held_leaves);
+  // The line "usable" of `leafsign key status`.
+  const leftCount = key.retired ? 0 : Math.max(0, key.remaining + key.leased - key.recovery_leaves - key.held_leaves);
   const usedCount = key.spent + key.skipped;
   const usedShare = leftCount === 0 ? 1 : usedCount / (usedCount + leftCount);
   const meter = Object.assign(createElement("meter"), { low: 0.75, high: 0.9, optimum: 0, value: usedShare });
@@ -61,7 +62,10 @@ function createStateBadge(key) {
   return createElement(`span.badge.${className}`, key.state);
 }
 
-function createForecast({ exhaustion_forecast_ms: timeMs }, leftCount) {
+function createForecast({ exhaustion_forecast_ms: timeMs, retired }, leftCount) {
+  if (retired) {
+    return createElement("span.muted", "signs no more");
+  }
   if (leftCount === 0) {
     return createElement("span.badge.failure", "now");
   }

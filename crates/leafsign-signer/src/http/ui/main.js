@@ -1,7 +1,7 @@
 // The login, the navigation, and the errors of all sections.
 
 import { callApi, getToken, removeToken, saveToken } from "./api.js";
-import { refreshApprovals } from "./approvals.js";
+import { refreshApprovals, setCaller } from "./approvals.js";
 import { showAudit } from "./audit.js";
 import { createElement, getElement, setChildren, setNotice } from "./dom.js";
 import { refreshKeys } from "./keys.js";
@@ -39,7 +39,9 @@ async function showSection() {
 }
 
 async function logIn() {
-  const { id, owner, role, team } = await callApi("/v1/me").finally(() => (getElement("login").hidden = false));
+  const caller = await callApi("/v1/me");
+  const { id, owner, role, team } = caller;
+  setCaller(caller);
   setChildren(
     getElement("identity"),
     createElement("bdi", owner ?? `token ${id}`),
@@ -61,7 +63,10 @@ window.addEventListener("unhandledrejection", (event) => {
   }
   event.preventDefault();
 });
-window.addEventListener("hashchange", showSection);
+window.addEventListener("hashchange", async () => {
+  setNotice(getElement("vote-result"), null);
+  await showSection();
+});
 getElement("log-out").addEventListener("click", () => logOut());
 getElement("login").addEventListener("submit", async (event) => {
   event.preventDefault();
@@ -73,8 +78,18 @@ getElement("login").addEventListener("submit", async (event) => {
   await logIn();
 });
 setInterval(async () => {
-  if (!document.hidden && getSectionName() === "approvals" && !getElement("review").open) {
-    await showSection();
+  if (document.hidden || getToken() === null || getElement("review").open) {
+    return;
+  }
+  if (!isLoggedIn) {
+    // Only a 401 ends the token, so an outage has failed the login.
+    await logIn();
+  } else if (getSectionName() !== "audit") {
+    const name = getSectionName();
+    await SECTIONS[name]();
+    if (name === getSectionName()) {
+      setNotice(getElement("error"), null);
+    }
   }
 }, REFRESH_INTERVAL_MS);
 
