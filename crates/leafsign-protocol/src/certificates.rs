@@ -16,6 +16,10 @@ use sha2::{Digest, Sha256};
 
 /// The holder of the operator's certificates.
 pub const OPERATOR_NAME: &str = "operator";
+/// The common name of every cluster's authority.
+pub const AUTHORITY_NAME: &str = "leafsign cluster authority";
+/// A revocation list's number is its series, shifted by this, plus one more than its length.
+pub const SERIES_SHIFT: u32 = 32;
 /// In hexadecimal digits.
 const HOLDER_PREFIX_LEN: usize = 16;
 const ISSUE_TIME_LEN: usize = 12;

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 pub use self::key_encryption::KeyEncryptionStatus;
 use crate::admin::TokenRole;
 use crate::audit::AuditHead;
-pub use crate::certificates::{CertificateId, OPERATOR_NAME, OperatorId, RevokedCertificates};
+pub use crate::certificates::{
+    AUTHORITY_NAME, CertificateId, OPERATOR_NAME, OperatorId, RevokedCertificates, SERIES_SHIFT,
+};
 use crate::links::LinkStatus;
 use crate::signer::Readiness;
 use crate::{Appended, Epoch, LogPosition, Mark, ReplicaId, Slot, TokenHash};

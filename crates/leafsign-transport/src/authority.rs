@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use leafsign_process::SystemClock;
-use leafsign_protocol::operator::{CertificateId, RevokedCertificates};
+use leafsign_protocol::operator::{
+    AUTHORITY_NAME, CertificateId, RevokedCertificates, SERIES_SHIFT,
+};
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName,
     DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
@@ -13,7 +15,6 @@ use time::OffsetDateTime;
 use zeroize::Zeroizing;
 
 use crate::identity::BACKDATING;
-use crate::revocation::SERIES_SHIFT;
 use crate::{ROLE_DOMAIN, Role};
 
 /// Validity of the authority's own certificate: 30 years, the life of a firmware key.
@@ -45,7 +46,7 @@ pub enum AuthorityError {
 impl Authority {
     /// Generates the certificate and key of a new authority.
     pub fn generate_pem() -> Result<CertifiedPem, AuthorityError> {
-        let mut params = create_params("leafsign cluster authority", &[], AUTHORITY_VALIDITY)?;
+        let mut params = create_params(AUTHORITY_NAME, &[], AUTHORITY_VALIDITY)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use leafsign_process::config::read_text;
-use leafsign_protocol::operator::RevokedCertificates;
+use leafsign_protocol::operator::{RevokedCertificates, SERIES_SHIFT};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, ServerName, UnixTime};
@@ -18,8 +18,6 @@ use x509_parser::prelude::{CertificateRevocationList, FromDer, X509Certificate};
 
 use crate::CertificateInfo;
 
-/// A revocation list's number is its series, shifted by this, plus one more than its length.
-pub(crate) const SERIES_SHIFT: u32 = 32;
 const FILE_VERSION: u32 = 1;
 /// Starts the first line, a comment, so that release 0.3.0 reads the file too. Its own have none.
 const CHECKSUM_PREFIX: &str = "# crc32 ";

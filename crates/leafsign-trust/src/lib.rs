@@ -4,6 +4,7 @@
 //! `openssl req -x509` creates such certificates by default.
 
 mod chain;
+mod cluster;
 mod legacy;
 mod revocation;
 
@@ -24,6 +25,7 @@ use rustls::{
     SignatureScheme, SupportedProtocolVersion,
 };
 
+pub use self::cluster::ClusterRevocations;
 pub use self::revocation::{RevocationLists, load_revocation_lists};
 
 pub type Certificates = Vec<CertificateDer<'static>>;
@@ -50,6 +52,7 @@ pub enum Verification {
 pub struct Options {
     pub on_verified: Option<Box<dyn CertificateObserver>>,
     pub revocation_lists: RevocationLists,
+    pub cluster_revocations: ClusterRevocations,
     /// Empty for rustls's defaults.
     pub protocol_versions: Vec<&'static SupportedProtocolVersion>,
 }
@@ -204,6 +207,9 @@ impl ServerCertVerifier for Verifier {
         self.verify_chain(certificate, intermediates, now)?;
         let issuers = [intermediates, &self.trusted_certificates];
         revocation::check_revocation(certificate, issuers, &self.options.revocation_lists, now)?;
+        if self.options.cluster_revocations.contains(certificate) {
+            return Err(CertificateError::Revoked.into());
+        }
         if self.verification != Verification::Chain {
             self.verify_name(certificate, intermediates, server_name)?;
         }

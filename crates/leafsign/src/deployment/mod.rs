@@ -163,7 +163,10 @@ pub fn write_deployment(
         let text = toml::to_string(&adapt_config(&path, config)?)?;
         replace_file(&path, &format!("{HEADER}{text}"), PUBLIC_MODE)?;
     }
-    replace_file(&output_directory.join(CA_FILE), &registry.ca_certificate, PUBLIC_MODE)?;
+    // Some programs refuse a file with a revocation list, so clients get one only if they need it.
+    let client_trust_file =
+        if registry.has_revocations() { &trust_file } else { &registry.ca_certificate };
+    replace_file(&output_directory.join(CA_FILE), client_trust_file, PUBLIC_MODE)?;
     write_client_files(spec, output_directory)?;
     if changes.may_move_ledgers {
         record_change_end(output_directory)?;

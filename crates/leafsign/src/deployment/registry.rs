@@ -249,6 +249,10 @@ impl Registry {
         self.save_record()
     }
 
+    pub fn has_revocations(&self) -> bool {
+        !self.authority.revoked.is_empty()
+    }
+
     /// Returns the nodes' `ca.pem`: the authority's certificate and its revocation list.
     pub fn format_trust_file(&self) -> anyhow::Result<String> {
         let revoked = self.authority.revoked.serial_numbers.iter();
