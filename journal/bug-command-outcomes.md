@@ -1,6 +1,6 @@
 # Six commands report a wrong outcome, or wait without need
 
-**Found by** a model-made test of the command and the Python package, on real processes of release 0.5.0. **Five are open.** Each showed in 3 of 3 runs, and not in one run of its control.
+**Found by** a model-made test of the command and the Python package, on real processes of release 0.5.0. **The first one is open.** Each showed in 3 of 3 runs, and not in one run of its control.
 
 ## `sign --wait` ignores another approval of its files
 
@@ -14,25 +14,25 @@ Request an approval of `a`, `b` and `c`. Start `sign --wait a b`, which requests
 
 Make two continued exports, truncate the second to 0 bytes, and verify both. The result is `valid`. Control: the second keeps its first line.
 
-`verify_files` (`crates/leafsign-cli/src/commands/audit.rs`) concatenates the files. It should require a head at the end of each.
+`verify_files` concatenated the files. The verifier now requires a head at the end of each.
 
-**Test.** `known_issue_refuses_an_empty_file_among_continued_exports`
+**Test.** `refuses_an_empty_file_among_continued_exports`
 
 ## A killed export overlaps the next one
 
 Kill a continued `audit export` at the rename of its cursor file, with `strace -f -P CURSOR -e inject=rename,renameat,renameat2:signal=KILL`. The rerun demands a new name. That file repeats the records, so `audit verify` of all files fails. Control: no kill.
 
-`continue_export`, in the same file, refuses every existing output. It should adopt one that verifies as the cursor's continuation, and save its position.
+No order of the two renames avoids both a gap and an overlap. A rerun could adopt the killed command's file, but not if it has another name, or if that file was a pipe or has been moved. So the verifier accepts an export that starts where the one before it started. The repeated records must lead to the same hash, and count once.
 
-**Test.** `known_issue_repeats_an_export_that_has_not_saved_its_cursor`
+**Tests.** `repeats_an_export_that_has_not_saved_its_cursor`, `counts_the_records_of_a_repeated_export_once_if_they_are_equal`
 
 ## `audit search` misses certificates
 
 After `certificate self-sign --output root.pem`, `audit search --file root.pem` prints `no record matches`, and `--signature root.pem` fails. Control: a file of `sign`.
 
-`SearchedFile` and `find_signed_leaf` (`crates/leafsign-cli/src/audit_search.rs`) should use the signed part and the signature of a file that is exactly one certificate or request. `approval approve` shares `SearchedFile`, so a file that only quotes a certificate must not match.
+`SearchedFile` and `find_signed_leaf` now use the signed part and the signature of a file that is exactly one certificate or request. `approval approve` shares `SearchedFile`, so a file that only quotes a certificate does not match.
 
-**Test.** `known_issue_finds_the_audit_record_of_a_certificate`
+**Test.** `finds_the_audit_record_of_a_certificate`
 
 ## Deleting one's own login rule fails
 

@@ -1,7 +1,7 @@
 //! The exported audit log: JSON Lines with one record per line, and the ledger's head last.
 //! An export that continues another starts with that one's head.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io::{BufRead, Read, Write};
 
 use anyhow::{Context, bail, ensure};
@@ -89,6 +89,8 @@ enum Line {
     Gap(GapLine),
     Record(AuditRecord),
     Head(HeadLine),
+    /// Follows the last line of each file.
+    FileEnd,
 }
 
 /// The spent leaves of each key, as ranges: leases are contiguous, so neighbours merge.
@@ -188,21 +190,61 @@ impl<W: Write> ExportWriter<W> {
     }
 }
 
-/// Recomputes the hash chain of an export, and checks that no leaf appears twice.
+/// Recomputes the hash chain of consecutive exports, and checks that no leaf appears twice.
+///
+/// An export that was killed before it saved its cursor leaves the next one the same start. The records
+/// that the next one repeats must lead to the same hash, and count once.
 pub fn verify_export(
-    mut reader: impl BufRead + Send,
+    readers: Vec<impl BufRead + Send>,
     trusted: &TrustedHashes,
 ) -> anyhow::Result<ExportSummary> {
     let (mut summary, mut spent_leaves) = (ExportSummary::default(), SpentLeaves::default());
     let mut earlier_record_count = (trusted.earlier == Some(summary.head.hash)).then_some(0);
     let (mut stated_head, mut line_number) = (None, 0u64);
     let mut first_gap = None;
+    // The start of the latest export, and the chain of the records that the next one has repeated.
+    let (mut export_start, mut repeated_head) = (AuditHead::default(), None);
+    let (mut file_number, mut is_file_empty) = (1, true);
     let mut check_line = |line: &serde_json::Result<Line>| {
-        line_number += 1;
+        line_number += u64::from(!matches!(line, Ok(Line::FileEnd)));
+        let is_first_line =
+            !matches!(line, Ok(Line::Blank | Line::FileEnd)) && std::mem::take(&mut is_file_empty);
+        let repeats_export = match line {
+            Ok(Line::Start(StartLine { start })) => *start == export_start,
+            _ => is_first_line && export_start.record_count == 0,
+        };
+        if repeats_export && stated_head == Some(summary.head) && export_start != summary.head {
+            (stated_head, repeated_head) = (None, Some(export_start));
+            if let Ok(Line::Start(_)) = line {
+                return Ok(());
+            }
+        }
         match line {
             Ok(Line::Blank) => {}
+            Ok(Line::FileEnd) => {
+                ensure!(
+                    stated_head.is_some() && !is_file_empty,
+                    "the last line of file {file_number} is not the ledger's head: the file is truncated"
+                );
+                (file_number, is_file_empty) = (file_number + 1, true);
+            }
+            Ok(Line::Record(record)) if let Some(head) = &mut repeated_head => {
+                head.append_record(record);
+                if head.record_count == summary.head.record_count {
+                    check_head(head, &summary.head).with_context(|| {
+                        format!("up to line {line_number}, an export repeats the one before it")
+                    })?;
+                    repeated_head = None;
+                }
+            }
+            Ok(Line::Start(_) | Line::Head(_)) if repeated_head.is_some() => {
+                bail!(
+                    "line {line_number} ends an export that repeats only a part of the one before it"
+                )
+            }
             Ok(Line::Start(StartLine { start })) => {
                 let (count, hash) = (start.record_count, hex::encode(start.hash));
+                export_start = *start;
                 if let Some(head) = stated_head.take() {
                     ensure!(
                         head == *start && summary.head == head,
@@ -252,11 +294,11 @@ pub fn verify_export(
         Ok(())
     };
     // The chain is sequential; other threads meanwhile parse the next block.
-    let (mut buffer, mut lines) = (Vec::new(), Vec::new());
+    let (mut buffer, mut lines, mut readers) = (Vec::new(), Vec::new(), VecDeque::from(readers));
     loop {
         let (result, next_lines) = rayon::join(
             || lines.iter().try_for_each(&mut check_line),
-            || read_lines(&mut reader, &mut buffer),
+            || read_lines(&mut readers, &mut buffer),
         );
         result?;
         lines = next_lines?;
@@ -264,8 +306,7 @@ pub fn verify_export(
             break;
         }
     }
-    let stated_head =
-        stated_head.context("the last line is not the ledger's head: the file is truncated")?;
+    let stated_head = stated_head.context("there is no file to verify")?;
     // Anyone can add a gap's line, so it excuses nothing.
     check_head(&summary.head, &stated_head).map_err(|error| match first_gap {
         Some((line_number, gap)) => error.context(format!(
@@ -294,13 +335,17 @@ pub fn verify_export(
     Ok(summary)
 }
 
-/// Reads and parses the next block of whole lines, which is empty at the end of the file.
+/// Reads and parses the next block of whole lines, which is empty after the last file.
 fn read_lines(
-    reader: &mut impl BufRead,
+    readers: &mut VecDeque<impl BufRead>,
     buffer: &mut Vec<u8>,
 ) -> anyhow::Result<Vec<serde_json::Result<Line>>> {
+    let Some(reader) = readers.front_mut() else { return Ok(Vec::new()) };
     buffer.clear();
-    reader.take(BLOCK_LEN).read_to_end(buffer)?;
+    if reader.take(BLOCK_LEN).read_to_end(buffer)? == 0 {
+        readers.pop_front();
+        return Ok(vec![Ok(Line::FileEnd)]);
+    }
     let rest_len = reader.take(MAX_LINE_LEN).read_until(b'\n', buffer)?;
     ensure!(rest_len as u64 != MAX_LINE_LEN, "a line is longer than {MAX_LINE_LEN} bytes");
     let text = str::from_utf8(buffer).context("the file is not UTF-8")?;
@@ -389,14 +434,15 @@ mod tests {
     }
 
     fn verify_lines(lines: &[String], trusted: &TrustedHashes) -> Result<ExportSummary, String> {
-        verify_export(lines.join("\n").as_bytes(), trusted).map_err(|error| format!("{error:#}"))
+        verify_export(vec![lines.join("\n").as_bytes()], trusted)
+            .map_err(|error| format!("{error:#}"))
     }
 
     #[test]
     fn accepts_crlf_blank_lines_and_byte_order_mark() {
         let (lines, head) = create_export(&[("a", 0), ("b", 0), ("a", 1)]);
         let text = format!("\u{feff}{}\r\n", lines.join("\r\n\r\n"));
-        let summary = verify_export(text.as_bytes(), &TrustedHashes::default()).unwrap();
+        let summary = verify_export(vec![text.as_bytes()], &TrustedHashes::default()).unwrap();
         assert_eq!((summary.head, summary.binding_count, summary.key_count), (head, 3, 2));
     }
 
@@ -477,6 +523,38 @@ mod tests {
         ] {
             let error = verify_parts(&parts, start).unwrap_err();
             assert!(error.contains(expected), "{error}");
+        }
+    }
+
+    #[test]
+    fn counts_the_records_of_a_repeated_export_once_if_they_are_equal() {
+        // Has the leaves from `start_index` on.
+        let format_export = |leaves: &[u64], start_index: usize| {
+            let leaves = Vec::from_iter(leaves.iter().map(|leaf_index| ("a", *leaf_index)));
+            let start = StartLine { start: create_export(&leaves[..start_index]).1 };
+            let start_line = (start_index > 0).then(|| serde_json::to_string(&start).unwrap());
+            let lines = create_export(&leaves).0.into_iter().skip(start_index);
+            Vec::from_iter(start_line.into_iter().chain(lines)).join("\n")
+        };
+        let count_bindings = |files: &[String]| {
+            let readers = files.iter().map(String::as_bytes).collect();
+            verify_export(readers, &TrustedHashes::default()).ok().map(|it| it.binding_count)
+        };
+        let first = format_export(&[0], 0);
+        for start_index in [0, 1] {
+            for (leaves, expected) in [
+                (&[0, 1, 2][..], Some(3)),
+                (&[0, 1, 2, 3], Some(4)),
+                (&[0, 1], None),
+                (&[0, 1, 7, 3], None),
+                (&[0, 1, 2, 2], None),
+            ] {
+                let [killed, next] = [&[0, 1, 2], leaves].map(|it| format_export(it, start_index));
+                assert_eq!(count_bindings(&[first.clone(), killed, next]), expected, "{leaves:?}");
+            }
+        }
+        for files in [[first.clone(), "\n".into()], [String::new(), first]] {
+            assert_eq!(count_bindings(&files), None);
         }
     }
 

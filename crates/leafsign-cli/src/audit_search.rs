@@ -7,8 +7,8 @@ use anyhow::{Context, bail};
 use bytes::Bytes;
 use clap::ValueEnum;
 use leafsign_client::{Client, Error, Message};
-use leafsign_lms::{HssPublicKey, HssSignature};
-use leafsign_pkix::create_signed_attributes;
+use leafsign_lms::{HssPublicKey, HssSignature, verify_hss};
+use leafsign_pkix::{SignedDocument, create_signed_attributes};
 use leafsign_protocol::admin::KeyStatus;
 use leafsign_protocol::audit::{AuditGap, AuditPage, AuditQuery, AuditRecord};
 use leafsign_protocol::{KeyLeafIndex, MessageDigest};
@@ -17,16 +17,21 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::formats::{
-    Prehash, convert_signature_to_hss, has_valid_certificates, open_message_file, read_signature,
+    Prehash, convert_signature_to_hss, has_valid_certificates, open_message_file, parse_signature,
 };
+use crate::input::read_small_file;
 
 const QUEUED_PAGE_COUNT: usize = 3;
+/// A longer file is no certificate or request.
+const MAX_DOCUMENT_LEN: u64 = 1 << 20;
 
 /// A file in every form in which `sign` can have sent it.
 pub struct SearchedFile {
     content: Message,
     /// One for each value of `--prehash`, starting with SHA-256.
     digests: Vec<Bytes>,
+    /// The message of a file that is exactly one certificate or request.
+    signed_part: Option<Bytes>,
 }
 
 /// The leaf that a signature names.
@@ -54,17 +59,24 @@ impl SearchedFile {
         let prehashes = Prehash::value_variants().par_iter();
         let digests =
             prehashes.map(|prehash| prehash.compute_digest(&content)).collect::<Result<_, _>>()?;
-        Ok(Self { content, digests })
+        let mut bytes = Vec::new();
+        if content.get_len() <= MAX_DOCUMENT_LEN {
+            content.read_chunks(|chunk| bytes.extend_from_slice(chunk))?;
+        }
+        let signed_part = split_document(&bytes).map(|(signed_part, _)| signed_part.into());
+        Ok(Self { content, digests, signed_part })
     }
 
     /// Returns every `digest` that a record of this file can have.
     pub fn list_record_digests(&self) -> Vec<String> {
-        self.digests.iter().flat_map(|digest| list_record_digests(digest)).collect()
+        let digests = self.digests.iter().flat_map(|digest| list_record_digests(digest));
+        digests.chain(self.signed_part.as_deref().map(hash_message)).collect()
     }
 
     fn is_signed_by(&self, public_key: &[u8], signature: &[u8]) -> anyhow::Result<bool> {
         let mut digests = Vec::from_iter(self.digests.iter().cloned().map(Message::from));
         digests.push(create_signed_attributes(&self.digests[0]).into());
+        digests.extend(self.signed_part.clone().map(Message::from));
         for message in digests.iter().chain([&self.content]) {
             if Message::verify_signature(message, public_key, signature)?.is_ok() {
                 return Ok(true);
@@ -77,7 +89,6 @@ impl SearchedFile {
 /// Returns every `digest` that a record can have if `file_digest` is a [`Prehash`] of the
 /// signed file. A record holds the SHA-256 of the message, which with `--prehash` is `file_digest`.
 pub fn list_record_digests(file_digest: &[u8]) -> Vec<String> {
-    let hash_message = |message: &[u8]| hex::encode(MessageDigest::from_message(message).0);
     let mut digests = vec![hash_message(file_digest)];
     if file_digest.len() == size_of::<MessageDigest>() {
         digests.extend([
@@ -88,6 +99,15 @@ pub fn list_record_digests(file_digest: &[u8]) -> Vec<String> {
     digests
 }
 
+fn hash_message(message: &[u8]) -> String {
+    hex::encode(MessageDigest::from_message(message).0)
+}
+
+/// Returns the signed part and the HSS signature of a file that is exactly one certificate or request.
+fn split_document(bytes: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+    SignedDocument::parse_whole_file(bytes)?.split_signature().ok()
+}
+
 /// Finds the key among `keys` that made the signature at `path`. Without `file`, only the
 /// parameters and the upper level identify the key.
 pub fn find_signed_leaf(
@@ -95,13 +115,23 @@ pub fn find_signed_leaf(
     file: Option<&SearchedFile>,
     keys: Vec<KeyStatus>,
 ) -> anyhow::Result<SignedLeaf> {
-    let (signature, mut leaves) = (read_signature(path)?.hss_signature, Vec::new());
+    let read_parts = || {
+        let bytes = read_small_file(path)?;
+        anyhow::Ok(match split_document(&bytes) {
+            Some((signed_part, signature)) => (Some(signed_part), signature),
+            None => (None, parse_signature(&bytes)?.hss_signature),
+        })
+    };
+    let (signed_part, signature) =
+        read_parts().with_context(|| format!("signature {}", path.display()))?;
+    let mut leaves = Vec::new();
     for key in keys {
         let public_key = hex::decode(&key.public_key).context("invalid reply: public_key")?;
         let parsed_key = HssPublicKey::parse(&public_key)?;
         let signature = convert_signature_to_hss(signature.clone(), None, &parsed_key)?;
         let Ok(parsed) = HssSignature::parse(&parsed_key, &signature) else { continue };
         if has_valid_certificates(&parsed)
+            && signed_part.as_ref().is_none_or(|it| verify_hss(&public_key, it, &signature).is_ok())
             && file.map_or(Ok(true), |file| file.is_signed_by(&public_key, &signature))?
             && let Some(leaf_index) = parsed.compute_key_leaf_index()
         {

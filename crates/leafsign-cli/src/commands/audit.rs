@@ -4,7 +4,7 @@ mod cursor;
 mod tail;
 mod tail_output;
 
-use std::io::{BufReader, Read};
+use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -72,10 +72,10 @@ pub enum Action {
 
 #[derive(clap::Args)]
 pub struct SearchArgs {
-    /// The signed file, whether it was signed with or without --prehash
+    /// The signed file, whether it was signed with or without --prehash; or a certificate or a request
     #[arg(long, value_name = "FILE", conflicts_with = "digest")]
     file: Option<PathBuf>,
-    /// A signature; with --file, it is verified too
+    /// A signature, a certificate or a request; with --file, it is verified too
     #[arg(long, value_name = "FILE", conflicts_with = "leaf")]
     signature: Option<PathBuf>,
     /// SHA-256 of the signed file; or its SHA-384 or SHA-512, if it was signed with that --prehash
@@ -290,13 +290,12 @@ fn verify_files(
     trusted: &TrustedHashes,
     options: &GlobalOptions,
 ) -> anyhow::Result<ExitCode> {
-    let mut reader: Box<dyn Read + Send> = Box::new(std::io::empty());
-    for path in paths {
-        reader =
-            Box::new(reader.chain(open_input(path).with_context(|| path.display().to_string())?));
-    }
+    let open_file = |path: &PathBuf| {
+        open_input(path).map(BufReader::new).with_context(|| path.display().to_string())
+    };
+    let readers = paths.iter().map(open_file).collect::<Result<_, _>>()?;
     let names = Vec::from_iter(paths.iter().map(|path| path.display().to_string()));
-    let summary = verify_export(BufReader::new(reader), trusted).context(names.join(" + "))?;
+    let summary = verify_export(readers, trusted).context(names.join(" + "))?;
     let mut document = json!(summary);
     document["valid"] = true.into();
     print_result(options, &document, |_| {

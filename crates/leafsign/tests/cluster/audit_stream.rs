@@ -181,3 +181,33 @@ fn stream_saves_its_cursor_only_for_records_that_were_read_from_a_socket() {
     assert!(tail.wait().unwrap().success());
     assert_eq!(fixture.run_shell(TAIL), "");
 }
+
+#[test]
+fn refuses_an_empty_file_among_continued_exports() {
+    let fixture = Fixture::start("h5w4");
+    let command = "leafsign audit verify january february";
+    fixture.run_shell(&format!(
+        "for name in january february; do
+            leafsign team create $name; leafsign audit export --cursor-file cursor --output $name
+        done; {command}"
+    ));
+    fixture.write_file("february", "");
+    assert!(!fixture.is_successful(command), "an empty export is valid");
+}
+
+#[test]
+fn repeats_an_export_that_has_not_saved_its_cursor() {
+    let fixture = Fixture::start("h5w4");
+    let command = "leafsign audit export --cursor-file cursor --output";
+    // A kill between the renames of the export and of the cursor file leaves these files.
+    fixture.run_shell(&format!(
+        "{command} january; leafsign team create boot
+        cp cursor old-cursor; {command} february; mv old-cursor cursor"
+    ));
+    let error = fixture.find_error(&format!("{command} february"));
+    fixture.run_shell(&format!("{command} march"));
+    assert!(
+        fixture.is_successful("leafsign audit verify january february march"),
+        "the interrupted export cannot be repeated: {error:?}"
+    );
+}

@@ -176,3 +176,21 @@ fn refuses_a_subject_that_its_string_type_cannot_hold() {
     }
     assert_eq!(fixture.get_status().spent, 0);
 }
+
+#[test]
+fn finds_the_audit_record_of_a_certificate() {
+    let fixture = Fixture::start("h5w4");
+    fixture.run_json("certificate self-sign --key key --subject CN=Root --output root.pem");
+    let records = &fixture.run_json("audit search --key key --leaf 0")["records"];
+    assert_eq!(records.as_array().unwrap().len(), 1);
+    for options in
+        ["--file root.pem", "--signature root.pem", "--file root.pem --signature root.pem"]
+    {
+        assert_eq!(&fixture.run_json(&format!("audit search {options}"))["records"], records);
+    }
+    fixture.run_shell("echo unsigned | cat root.pem - > quoted.pem");
+    assert_eq!(
+        fixture.run_json("audit search --file quoted.pem")["records"],
+        serde_json::json!([])
+    );
+}

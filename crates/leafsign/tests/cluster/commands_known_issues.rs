@@ -5,34 +5,6 @@ use leafsign_testkit::cluster::{Node, get_previous_binary};
 use crate::signing_fixture::Fixture;
 
 #[test]
-#[should_panic(expected = "known issue: an empty export is valid")]
-fn known_issue_refuses_an_empty_file_among_continued_exports() {
-    let fixture = Fixture::start("h5w4");
-    let command = "leafsign audit verify january february";
-    fixture.run_shell(&format!(
-        "for name in january february; do
-            leafsign team create $name; leafsign audit export --cursor-file cursor --output $name
-        done; {command}"
-    ));
-    fixture.write_file("february", "");
-    assert!(!fixture.is_successful(command), "known issue: an empty export is valid");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the search misses the certificate")]
-fn known_issue_finds_the_audit_record_of_a_certificate() {
-    let fixture = Fixture::start("h5w4");
-    fixture.run_json("certificate self-sign --key key --subject CN=Root --output root.pem");
-    let records = &fixture.run_json("audit search --key key --leaf 0")["records"];
-    assert_eq!(records.as_array().unwrap().len(), 1);
-    assert_eq!(
-        &fixture.run_json("audit search --file root.pem")["records"],
-        records,
-        "known issue: the search misses the certificate"
-    );
-}
-
-#[test]
 #[ignore = "needs the binary of release 0.4.0"]
 #[should_panic(expected = "known issue: the previous release cannot revoke the token")]
 fn known_issue_previous_release_revokes_a_token_beside_a_maintainer() {
@@ -60,24 +32,6 @@ fn known_issue_previous_release_signs_no_unhashed_file_for_nxp_ahab() {
         !fixture.is_successful(&command)
             || fixture.is_successful("leafsign verify --public-key srk.pub --prehash sha256 a"),
         "known issue: the previous release ignores the profile"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: the interrupted export cannot be repeated")]
-fn known_issue_repeats_an_export_that_has_not_saved_its_cursor() {
-    let fixture = Fixture::start("h5w4");
-    let command = "leafsign audit export --cursor-file cursor --output";
-    // A kill between the renames of the export and of the cursor file leaves these files.
-    fixture.run_shell(&format!(
-        "{command} january; leafsign team create boot
-        cp cursor old-cursor; {command} february; mv old-cursor cursor"
-    ));
-    let error = fixture.find_error(&format!("{command} february"));
-    fixture.run_shell(&format!("{command} march"));
-    assert!(
-        fixture.is_successful("leafsign audit verify january february march"),
-        "known issue: the interrupted export cannot be repeated: {error:?}"
     );
 }
 
