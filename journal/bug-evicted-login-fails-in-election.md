@@ -1,6 +1,6 @@
 # An election fails the requests of evicted logins
 
-Open. A model-made test of logins under lasting faults found it on release 0.5.0, with separate processes. An election should only delay a request, and an evicted login should work by its ticket.
+A model-made test of logins under lasting faults found it on release 0.5.0, with separate processes. An election should only delay a request, and an evicted login should work by its ticket.
 
 1. Set `login_table_len = 60`, and log in 150 times.
 2. Pause the leader.
@@ -13,9 +13,8 @@ Every retry was signed, so a client that retries sees only a delay.
 
 `sign_with_ticket` in the signer's `http/extract/tickets.rs` presents the ticket only after `Unauthenticated`. For a request that it has resent, `refuse_sign_request` in `core/submissions/outcomes.rs` turns that refusal into a 503 first.
 
-## Proposed fix
+## Fix
 
-Keep the refusal beside the 503, so that `sign_with_ticket` resumes the login and submits the same request ID again. If that fails, the answer must remain the 503, since an earlier copy may have bound.
+`sign_with_ticket` also resumes the login after that 503, and submits the same request ID again. If the ledger then refuses the request, the answer remains the 503, since an earlier copy may have bound.
 
-The test is `known_issue_resent_request_of_an_evicted_login_is_signed`.
-Its first form paused the replicas once, and in one of three full runs the request got 200, so the expected failure was missing. It now has up to six trials, each with another evicted token, and showed the bug in 60 of 60 runs.
+The test is `resent_request_of_an_evicted_login_is_signed`. Its first form paused all replicas for 2 s, and still failed with the fix. The signer then replaces all its links, and cannot tell that from a resumed snapshot, so it ends every waiting login with 503. The test now pauses only the leader, like the steps above.

@@ -682,3 +682,11 @@ pub(crate) fn create_unavailable_problem(cause: impl AsRef<str>) -> Problem {
     let detail = format!("{}; retry the same request, on any signer", cause.as_ref());
     Problem::new(ErrorCode::Unavailable, detail)
 }
+
+/// For a request that the ledger has refused, and of which another copy may have a binding.
+pub(crate) fn create_refused_copy_problem(refusal: &leafsign_protocol::Refusal) -> Problem {
+    create_unavailable_problem(format!(
+        "the outcome is unknown: the request was resent to the ledger, and one copy was refused \
+         ({refusal})"
+    ))
+}

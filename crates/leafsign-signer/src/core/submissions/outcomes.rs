@@ -11,7 +11,7 @@ use super::{InFlight, Payload, PendingRequest};
 use crate::core::evidence::MarkRaised;
 use crate::core::{
     Action, Binding, Call, Context, Core, Service, create_discontinuity_problem,
-    create_unavailable_problem,
+    create_refused_copy_problem,
 };
 
 impl Core {
@@ -163,10 +163,7 @@ impl Core {
                 | Refusal::KeyExhausted
         );
         let problem = if pending.may_be_bound && !is_permanent {
-            create_unavailable_problem(format!(
-                "the outcome is unknown: the request was resent to the ledger, and one \
-                 copy was refused ({refusal})"
-            ))
+            create_refused_copy_problem(refusal)
         } else {
             Problem::from(refusal.clone())
         };

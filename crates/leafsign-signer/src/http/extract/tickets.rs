@@ -8,11 +8,11 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64_URL;
 use leafsign_protocol::admin::{AdminReply, AdminRequest};
 use leafsign_protocol::http::Problem;
 use leafsign_protocol::signer::SignRequest;
-use leafsign_protocol::{ErrorCode, TICKET_SEPARATOR, split_ticket};
+use leafsign_protocol::{ErrorCode, Refusal, TICKET_SEPARATOR, split_ticket};
 use tokio::sync::oneshot;
 
 use super::Caller;
-use crate::core::create_unavailable_problem;
+use crate::core::{create_refused_copy_problem, create_unavailable_problem};
 use crate::engine::{Message, PendingSignature};
 use crate::jobs::Signature;
 
@@ -49,10 +49,11 @@ impl Caller {
             );
         }
         let requests = requests.into_iter().map(|(request, message)| (request, Arc::new(message)));
-        let calls = requests.map(|(request, message)| (request, message, oneshot::channel()));
-        let (calls, receivers) = calls
-            .map(|(request, message, (sender, receiver))| ((request, message, sender), receiver))
-            .unzip();
+        let create_call = |(request, message)| {
+            let (sender, receiver) = oneshot::channel();
+            (TicketCall { request, message, sender, unknown_outcome: None }, receiver)
+        };
+        let (calls, receivers) = requests.map(create_call).unzip();
         Box::pin(self.sign_with_ticket(calls)).await;
         receivers
     }
@@ -72,29 +73,33 @@ impl Caller {
     }
 
     /// Sends each call's result to its sender.
-    async fn sign_with_ticket(&self, mut calls: Vec<(SignRequest, Arc<Message>, ResultSender)>) {
+    async fn sign_with_ticket(&self, mut calls: Vec<TicketCall>) {
         for resumption_count in 0.. {
             let requests = calls
                 .iter()
-                .map(|(request, message, _)| (request.clone(), Message::Shared(message.clone())));
+                .map(|call| (call.request.clone(), Message::Shared(call.message.clone())));
             let pending = self.api.engine.request_signatures(
                 self.connection.number,
                 self.discontinuity_count,
                 requests,
             );
-            for (call, pending) in std::mem::take(&mut calls).into_iter().zip(pending) {
+            for (mut call, pending) in std::mem::take(&mut calls).into_iter().zip(pending) {
                 match pending.await.expect("the core answers every call that is awaited") {
                     result if is_unauthenticated(&result) => calls.push(call),
-                    result => drop(call.2.send(result)),
+                    Err(problem)
+                        if problem == create_refused_copy_problem(&Refusal::Unauthenticated) =>
+                    {
+                        call.unknown_outcome = Some(problem);
+                        calls.push(call);
+                    }
+                    result => call.send_result(result),
                 }
             }
             if calls.is_empty() {
                 return;
             }
             if let Err(problem) = self.resume_login(resumption_count).await {
-                return calls
-                    .into_iter()
-                    .for_each(|(.., sender)| drop(sender.send(Err(problem.clone()))));
+                return calls.into_iter().for_each(|call| call.send_result(Err(problem.clone())));
             }
         }
     }
@@ -119,4 +124,20 @@ impl Caller {
     }
 }
 
-type ResultSender = oneshot::Sender<Result<Signature, Problem>>;
+struct TicketCall {
+    request: SignRequest,
+    message: Arc<Message>,
+    sender: oneshot::Sender<Result<Signature, Problem>>,
+    /// Set once an earlier copy of the request may have a binding.
+    unknown_outcome: Option<Problem>,
+}
+
+impl TicketCall {
+    /// A 4xx status would promise that no copy has spent a leaf.
+    fn send_result(self, result: Result<Signature, Problem>) {
+        let replace_refusal = |problem: Problem| {
+            self.unknown_outcome.filter(|_| problem.status < 500).unwrap_or(problem)
+        };
+        _ = self.sender.send(result.map_err(replace_refusal));
+    }
+}
