@@ -13,4 +13,12 @@ The 401 of an unknown token is not recorded, because a signer repeats that call 
 
 **Cost.** The budgets are the leader's, so no format changes. They let a team keep about 2,500 refusals in the state, and all logins 20,000. A flood of refused logins turns other refused logins into 503, but stops no valid one.
 
-**What remains.** A copy of a cached login whose token was evicted and removed logs in again. A signer refuses an ID token, and a long change of a suspended team, without a record. A start time from the caller's own clock can pass a restore.
+**What remains.** A copy of a cached login whose token was evicted and removed logs in again. A signer refuses an ID token, and a long change of a suspended team, without a record.
+
+## A start time from the caller's own clock
+
+The ledger took a start time up to two minutes ahead, but a restore expires untagged calls only up to 30 s ahead. So the copy of a change that was 100 s ahead took effect again after a restore.
+
+A longer margin would refuse those callers for two minutes after every restore. The leader instead answers 503 while an untagged time is beyond the margin, so it decides only calls that a restore would expire. If the lost leader's clock was ahead of the restore's, such a copy still looks like a new call.
+
+**Test.** `change_with_the_caller_s_own_time_is_not_applied_again_after_a_restore`

@@ -105,6 +105,12 @@ impl CallClock {
         has_other_tag || started_at_ms < self.min_start_time_ms
     }
 
+    /// Returns whether a restore now would not notice that it may have lost a call with this start
+    /// time, since the time has no tag and is beyond the restore's margin.
+    pub fn could_outlast_restore(&self, started_at_ms: u64) -> bool {
+        started_at_ms % ISSUED_MODULUS != 1 && started_at_ms >= self.time_ms + RESTORE_MARGIN_MS
+    }
+
     /// Returns the residue and the modulus of the start times that this history issues.
     fn get_pattern(&self) -> (u64, u64) {
         let unit_ms = 2 * ISSUED_MODULUS;

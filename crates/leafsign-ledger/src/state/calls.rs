@@ -31,10 +31,14 @@ impl LedgerState {
             .or(may_be_lost.then_some(Err(Refusal::OperationExpired)))
     }
 
-    /// Returns whether a history that a restore has lost may have answered `operation_id`.
+    /// Returns whether a history that a restore has lost may have answered `operation_id`, or a
+    /// restore now would lose that call unnoticed.
     pub fn may_have_lost_outcome(&self, operation_id: u128) -> bool {
         get_start_time_ms(operation_id).is_some_and(|time_ms| match self.header.has_version_5() {
-            true => self.call_clock.may_be_lost(time_ms),
+            true => {
+                self.call_clock.may_be_lost(time_ms)
+                    || self.call_clock.could_outlast_restore(time_ms)
+            }
             false => time_ms < self.get_version_4_min_time_ms(),
         })
     }

@@ -145,26 +145,23 @@ fn retry_of_an_applied_change_gets_no_4xx_after_its_subject_is_deleted() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the copy has frozen the key again")]
-fn known_issue_change_with_the_caller_s_own_time_is_not_applied_again_after_a_restore() {
+fn change_with_the_caller_s_own_time_is_not_applied_again_after_a_restore() {
     let history = FreezeHistory::start(create_builder());
     let (fixture, cluster) = (&history.fixture, &history.fixture.cluster);
     history.copy_data("earlier");
-    let time_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() * 1000 + 115_000;
-    let send_freeze = || {
+    let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() * 1000;
+    let send_freeze = |lead_ms: u64| {
         let request = Api::connect(cluster, Version::HTTP_2).post("/v1/keys/key/freeze");
-        request
-            .header("leafsign-operation", format!("{time_ms}:own-clock"))
-            .send()
-            .unwrap()
-            .status()
+        let identity = format!("{}:own-clock", now_ms + lead_ms);
+        request.header("leafsign-operation", identity).send().unwrap().status()
     };
-    assert_eq!(send_freeze(), 200);
+    // A restore could not tell a copy of the second call from a new one.
+    assert_eq!([29_000, 115_000].map(send_freeze), [200, 503]);
     history.restart_nodes("+0", Some("earlier"));
     let restore = "leafsign recover --restored --yes";
     wait_until(restore, || fixture.is_successful(restore).then_some(()));
     cluster.wait_until_ready();
-    assert_ne!(send_freeze(), 200, "known issue: the copy has frozen the key again");
+    assert_ne!(send_freeze(29_000), 200, "the copy has frozen the key again");
 }
 
 /// A resumed memory snapshot looks the same, and its original may have answered the request.
