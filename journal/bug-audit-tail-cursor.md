@@ -25,3 +25,15 @@ A model-made test of this fix found the third case again with a Unix socket as t
 ## Tests
 
 `stream_ends_a_partial_line_before_it_repeats_that_record`, `stream_saves_no_cursor_for_a_renamed_or_deleted_file`, `stream_saves_no_cursor_for_records_that_are_still_in_a_pipe`
+
+## Sockets
+
+A model-made test of that fix found one more case. Node.js and systemd give a child a Unix socket as its output. If the reader closed it without reading, the command exited with 0, and the next run printed nothing.
+
+**Cause.** The command waited only for a pipe to become empty, and then saved its cursor.
+
+**Fix.** It also waits for a socket's send queue, which `SO_MEMINFO` shows. An empty queue is not enough: the reader's `close` empties it too. The kernel sets the writer's error before that, so the command checks the error afterwards. `POLLOUT` was no option, since a socket with one short unread record is writable even with the smallest buffer.
+
+**Cost.** Each page waits for its reader, in steps of 1 ms. The command depends on `nix`.
+
+**Test.** `stream_saves_its_cursor_only_for_records_that_were_read_from_a_socket`

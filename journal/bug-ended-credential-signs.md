@@ -18,4 +18,19 @@ The first version had only the bound per rule. A model-made test showed that it 
 
 **Cost.** All but the last fix change the state, and hold from cluster version 6 on. A restore of older data does not disable the rules. If the cache has evicted a login of the last four minutes, the IDs are incomplete. Every matching login that started no later than the deleted rule's last cached one then gets 503. A signer that has lost all its links fetches the issuers' keys again.
 
-**What remains.** The token of `cluster bootstrap` still outlives the operator's certificate.
+## The bootstrap's token, and data from before version 6
+
+| how it showed | fix | test |
+|---|---|---|
+| Revoking the operator's certificate left the token of `cluster bootstrap`, and its descendants. | Those tokens name no certificate. The state records that an operator was revoked, and the leader's scan then revokes them. | `revocation_of_only_the_operator_ends_the_token_of_the_bootstrap_and_its_descendants` |
+| A removed admin logged in after `recover --replace-admin-tokens` of version 5 data. | That state cannot disable a rule, so the restore deletes the admins' rules. | `replacement_of_the_admin_tokens_deletes_the_admins_rules_of_version_5` |
+| A vote counted after the upgrade, although its token had been revoked before. | The rise looks up the voter's tokens of the vote's time. The vote ends if one is revoked, or none is left. | `rise_to_version_6_ends_each_vote_whose_token_is_revoked_or_removed` |
+
+Binding the token at the bootstrap would leave every existing cluster as it is. Ending it for any revocation that the log already has would lock admins out in the middle of an upgrade.
+The first attempt also obeyed the leader's own files. One replica with the files of a restored authority then revoked the token, so only a new leader's first scan does that.
+
+Ending all earlier votes would be simplest, but would undo every approved release at an upgrade. Keeping a vote only for exactly one token failed for people who log in once per command.
+
+**Cost.** An approver whose login was over two hours before the rise votes again. If the operator's certificate is replaced before the bootstrap, the first token ends too.
+
+**What remains.** An earlier vote stays if its token was removed, and its voter had another token at that time which is still there.

@@ -1,6 +1,6 @@
 # `token rotate` revokes the old token and discards the new one
 
-**Found by** a model-made test of interrupted commands, on real processes of release 0.5.0. **Open.**
+**Found by** a model-made test of interrupted commands, on real processes of release 0.5.0.
 
 ## Steps
 
@@ -19,8 +19,16 @@ The command exits with 1 and prints no token. The old token then gets 401, and o
 Only the client knows the new secret. After an unknown outcome, `rotate_own_token` (`crates/leafsign-client/src/admin/own_token.rs`) tries it once, and drops it if that call fails too. The leader's entry commits later.
 The command (`crates/leafsign-cli/src/commands/token.rs`) has no fallback for a failed write.
 
-## Proposed fix
+## Fix
 
-After an unknown outcome or a failed write, print the candidate token on standard error, with the advice to try both tokens. CI logs keep standard error, so an option `--output FILE` is safer. It must write and sync the token before the request, which also covers a signal.
+**Options.**
 
-**Tests.** `known_issue_reports_the_new_token_after_a_rotation_with_an_unknown_outcome`, `known_issue_keeps_a_token_if_the_rotation_cannot_write_its_output`
+- Deriving the new secret from the old one needs no storage. But a leaked token would then reveal its successor.
+- Printing the token before the request gives `rotate | store-secret` an invalid token after each refusal.
+- Waiting until the reader has taken the token deadlocks a caller that reads the pipe only after the exit.
+
+**Fix.** The command chooses the secret first. Only a refusal discards it. After any other error, a failed write or sync, SIGINT or SIGTERM, the error has the new token. No message survives SIGKILL, and CI logs keep errors, so `--output FILE` syncs the token to a new file before the request.
+
+**Cost.** An error can hold a secret. `Client::rotate_own_token` takes the successor as an argument.
+
+**Tests.** `token_rotation::*`

@@ -92,9 +92,10 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
         let mut client = source.get_client().await?;
         let mut results = sign_jobs(&client, &jobs, &args, cms_options.clone()).await?;
         let reason = args.reason.as_deref().unwrap_or_default();
-        let approval_ids =
+        let mut approval_ids =
             request_approvals(&client, &args.key, reason, &jobs, &mut results).await?;
-        if args.wait && !approval_ids.is_empty() {
+        // An approval can lose a vote before its messages are signed.
+        while args.wait && !approval_ids.is_empty() {
             let (waiting_jobs, old_results): (Vec<_>, Vec<_>) = (jobs
                 .iter()
                 .cloned()
@@ -105,8 +106,10 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
                 wait_for_approval(&source, id).await?;
             }
             client = source.get_client().await?;
-            let new_results = sign_jobs(&client, &waiting_jobs, &args, cms_options).await?;
+            let new_results = sign_jobs(&client, &waiting_jobs, &args, cms_options.clone()).await?;
             old_results.into_iter().zip(new_results).for_each(|(old, new)| *old = new);
+            approval_ids =
+                request_approvals(&client, &args.key, reason, &jobs, &mut results).await?;
         }
         let exit_code = report_results(&jobs, &results, options);
         if let Some(warning) = describe_low_key(&client, &args.key, &results).await {

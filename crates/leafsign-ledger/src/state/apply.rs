@@ -322,6 +322,7 @@ impl LedgerState {
                 }
                 if self.header.has_version_6() && !had_version_6 {
                     self.void_unbound_approvals();
+                    self.bind_earlier_votes();
                 }
             }
             Decision::AnchorPrefix(anchoring) => self.anchor_prefix(anchoring, records)?,
@@ -504,6 +505,7 @@ impl LedgerState {
             }
             AdminEvent::RevokeCertificates(revoked) => {
                 self.end_certificate_votes(&revoked);
+                self.tokens.is_bootstrap_revoked |= self.revokes_bootstrap(&revoked);
                 self.revocations.add_revocations(revoked);
             }
             AdminEvent::RevokeTokens { token_hashes } => {

@@ -222,10 +222,7 @@ impl LedgerState {
         let token = self.authenticate_credential(credential_id)?;
         let voter = self.find_approval(token, id).and_then(|it| self.check_vote(token, it));
         let person = voter.ok().flatten().ok_or(CheckFailure::ForbiddenByControls)?.clone();
-        let source = self.header.has_version_6().then(|| VoteSource {
-            credential_id: token.credential_id,
-            login: token.login.clone().unwrap_or_default(),
-        });
+        let source = self.header.has_version_6().then(|| VoteSource::from(token));
         let vote = Vote { person, time_ms: self.header.clock.wall_time_ms, source };
         self.controls.approvals.add_vote(id, vote);
         Ok(())

@@ -3,13 +3,15 @@
 //! Each end is recorded when its cause occurs. So a later change that restores the premise, such as
 //! a lower count or a corrected clock, revives nothing.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::operator::RevokedCertificates;
 use leafsign_protocol::{TeamId, TokenHash};
 
-use super::approvals::{Approval, Vote};
+use super::approvals::{Approval, Vote, VoteSource};
 use super::decision::access::{ApprovalTime, ControlEvent, Subject};
-use super::{ADMIN_TEAM_ID, AdminEvent, KeyIndex, LedgerState};
+use super::{ADMIN_TEAM_ID, AdminEvent, KeyIndex, LedgerState, Token};
 
 impl AdminEvent {
     /// Returns false if the event cannot change the result of [`LedgerState::hash_change`].
@@ -29,6 +31,12 @@ impl AdminEvent {
                         | ControlEvent::Reject(_)
                 )
         )
+    }
+}
+
+impl From<&Token> for VoteSource {
+    fn from(token: &Token) -> Self {
+        Self { credential_id: token.credential_id, login: token.login.clone().unwrap_or_default() }
     }
 }
 
@@ -67,6 +75,35 @@ impl LedgerState {
                 }
             }
         });
+    }
+
+    /// Call it at the rise to version 6. An earlier vote names no token, so it ends if its voter's tokens
+    /// of that time are all removed, or if one of them is revoked. A single such token is its source.
+    pub(super) fn bind_earlier_votes(&mut self) {
+        let (mut approvals, mut tokens_by_team) =
+            (self.controls.approvals.clone(), BTreeMap::new());
+        approvals.retain_open_votes(self.get_approval_time(), |quorum, vote| {
+            let is_candidate = |token: &&Token| {
+                token.find_approver(quorum).is_some_and(|it| it.is_same_person(&vote.person))
+                    && token.created_at_ms <= vote.time_ms
+                    && token.expires_at_ms.is_none_or(|expiry_ms| vote.time_ms < expiry_ms)
+            };
+            let mut candidates = Vec::new();
+            for team_id in
+                BTreeSet::from_iter(quorum.approver_team.into_iter().chain([ADMIN_TEAM_ID]))
+            {
+                let tokens = tokens_by_team.entry(team_id).or_insert_with(|| {
+                    let tokens = self.tokens.list_with_revoked(team_id, None).map(|(_, it)| it);
+                    Vec::from_iter(tokens.filter(|token| token.role == TokenRole::Approver))
+                });
+                candidates.extend(tokens.iter().copied().filter(is_candidate));
+            }
+            if let [token] = candidates[..] {
+                vote.source = Some(token.into());
+            }
+            !candidates.is_empty() && candidates.iter().all(|token| !token.is_revoked)
+        });
+        self.controls.approvals = approvals;
     }
 
     /// Call it when the wall time steps back from `previous`.

@@ -307,6 +307,18 @@ impl Approvals {
         }
     }
 
+    /// Passes each vote on an open approval to `update`, and removes it if that returns false.
+    pub(super) fn retain_open_votes(
+        &mut self,
+        now: ApprovalTime,
+        mut update: impl FnMut(Quorum, &mut Vote) -> bool,
+    ) {
+        let approvals = self.approvals.values().filter(|it| it.get_state(now).is_open());
+        for (id, quorum) in Vec::from_iter(approvals.map(|it| (it.request.id, it.request.quorum))) {
+            self.update_votes(id, |votes| votes.retain_mut(|vote| update(quorum, vote)));
+        }
+    }
+
     /// Makes the expiry of the approvals that have expired by `now` independent of the clocks.
     pub(super) fn mark_expired(&mut self, now: ApprovalTime) {
         let approvals = self.approvals.values();

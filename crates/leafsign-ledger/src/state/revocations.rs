@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use leafsign_protocol::operator::{CertificateId, OperatorId, RevokedCertificates};
+use leafsign_protocol::operator::{CertificateId, OPERATOR_NAME, OperatorId, RevokedCertificates};
 use serde::{Deserialize, Serialize};
+
+use super::LedgerState;
 
 /// Bounds the size of one entry.
 const MAX_ADDED_COUNT: usize = 1024;
@@ -42,6 +44,29 @@ impl LoggedRevocations {
 
     fn find_authority(&self, local: &RevokedCertificates) -> Option<&RevokedCertificates> {
         self.0.iter().find(|logged| logged.authority == local.authority)
+    }
+}
+
+/// The token of the bootstrap and its descendants name no certificate. Their operator's is the
+/// earliest one, and a revocation covers every earlier certificate of its holder. So they end with any
+/// revocation of an operator, from cluster version 6 on.
+impl LedgerState {
+    /// Returns whether `local` revokes the certificate of the bootstrap with something that the log lacks.
+    pub fn lacks_bootstrap_revocation(&self, local: &RevokedCertificates) -> bool {
+        self.revocations.find_missing(local).is_some_and(|it| self.revokes_bootstrap(&it))
+    }
+
+    /// `added` has only what the log lacks.
+    pub(super) fn revokes_bootstrap(&self, added: &RevokedCertificates) -> bool {
+        let logged = self.revocations.find_authority(added);
+        let series = logged.map_or(0, |logged| logged.series).max(added.series);
+        let is_operator = |serial_number: &String| {
+            CertificateId { series, serial_number: serial_number.clone() }.has_holder(OPERATOR_NAME)
+        };
+        // A series is the time of its start.
+        let bootstrap_time_ms = self.header.origin.map_or(0, |origin| origin.get_time_ms());
+        self.header.has_version_6()
+            && (added.series > bootstrap_time_ms || added.serial_numbers.iter().any(is_operator))
     }
 }
 

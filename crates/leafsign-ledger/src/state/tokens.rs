@@ -53,6 +53,9 @@ pub struct Tokens {
     pub login_cache: LoginCache,
     pub guards: LoginGuards,
     sweeps: Sweeps,
+    /// Whether the log has revoked the operator of the bootstrap, so that the admin tokens without a
+    /// login must end.
+    pub is_bootstrap_revoked: bool,
     /// By credential ID, the token that has replaced a rotated one, from cluster version 6 on.
     successors: RedBlackTreeMapSync<u64, TokenHash>,
     /// By [`Token::cache_sequence`].
@@ -64,7 +67,7 @@ pub struct Tokens {
 /// The encoding of [`Tokens`] before cluster version 5, which has no profiles.
 pub struct Version4Tokens(pub Tokens);
 
-/// The encoding of [`Tokens`] at cluster version 5, which has no guards, successors or sweeps.
+/// The encoding of [`Tokens`] at cluster version 5, which has only the tokens and the cache.
 pub struct Version5Tokens(pub Tokens);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -398,16 +401,17 @@ fn list_person_ids(person: &Person) -> impl Iterator<Item = u128> + use<> {
 
 impl Serialize for Tokens {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (Version5Tokens(self.clone()), &self.guards, &self.successors, &self.sweeps)
+        let Self { guards, successors, sweeps, is_bootstrap_revoked, .. } = self;
+        (Version5Tokens(self.clone()), guards, successors, sweeps, is_bootstrap_revoked)
             .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Tokens {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (Version5Tokens(tokens), guards, successors, sweeps) =
+        let (Version5Tokens(tokens), guards, successors, sweeps, is_bootstrap_revoked) =
             Deserialize::deserialize(deserializer)?;
-        Ok(Self { guards, successors, sweeps, ..tokens })
+        Ok(Self { guards, successors, sweeps, is_bootstrap_revoked, ..tokens })
     }
 }
 

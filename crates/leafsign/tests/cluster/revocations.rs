@@ -63,6 +63,8 @@ fn running_cluster_takes_the_files_of_a_restored_authority() {
     wait_until_refused(&cluster, "earlier");
     assert_advice("earlier", "the certificate of this command is revoked");
     cluster.wait_until_ready();
+    wait_for_token_revocation(&cluster, cluster.admin_token());
+    replace_client_token(&cluster);
     cluster.run_command(["key", "create", "key", "--params", "h5w8"]);
 }
 
@@ -227,9 +229,12 @@ fn restore_revives_no_admin_token_that_only_the_coordinator_s_peers_have_revoked
     run_shell(&cluster, "leafsign cluster backup --output backup && leafsign team create kept");
     roll_back_ledger(&cluster, revoke_operator, "cp revoked/operator/ca.pem ledger-0");
     cluster.run_command(["recover", "--restored", "--yes"]);
-    let mut command = cluster.create_command(["key", "list"]);
-    let output = command.env("LEAFSIGN_TOKEN", token.trim()).output().unwrap();
-    assert!(String::from_utf8_lossy(&output.stderr).contains("revoked"), "{output:?}");
+    for token in [token.trim(), cluster.admin_token()] {
+        let mut command = cluster.create_command(["key", "list"]);
+        let output = command.env("LEAFSIGN_TOKEN", token).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("revoked"), "{output:?}");
+    }
+    replace_client_token(&cluster);
     // A peer logs its revocations only once it serves requests, so the token must end before that.
     let records = run_shell(&cluster, "leafsign audit search");
     let earlier_records = records.split("serial numbers of certificates").next().unwrap();
@@ -250,14 +255,45 @@ fn revocation_ends_the_admin_token_of_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the token of the bootstrap is still valid")]
-fn known_issue_revocation_ends_the_admin_token_of_the_bootstrap() {
+fn revocation_of_only_the_operator_ends_the_token_of_the_bootstrap_and_its_descendants() {
     let cluster = create_builder().signer_count(1).start();
-    let output = run_shell(&cluster, "leafsign cluster admin-token create");
+    let tokens = [cluster.admin_token().into(), run_shell(&cluster, "leafsign token create admin")];
+    run_shell(&cluster, "leafsign cluster replace spec.toml --node backup-operator");
+    wait_until("the ledger has logged the revocation", || {
+        run_shell(&cluster, "leafsign audit search").contains("serial numbers").then_some(())
+    });
+    cluster.run_command(["key", "list"]);
     revoke_operator(&cluster);
-    wait_for_token_revocation(&cluster, output.split_whitespace().last().unwrap());
-    let status = cluster.create_command(["key", "list"]).output().unwrap().status;
-    assert!(!status.success(), "known issue: the token of the bootstrap is still valid");
+    tokens.iter().for_each(|token| wait_for_token_revocation(&cluster, token.trim()));
+    cluster.run_command(["key", "list"]);
+}
+
+/// No node learns of these revocations, so the signer goes on serving with its old certificate.
+#[test]
+fn client_refuses_a_signer_that_its_own_ca_file_revokes() {
+    let cluster = create_builder().signer_count(1).start();
+    let copy_files = "cp -Rp authority operator* ledger-* signer-*";
+    let replace = "leafsign cluster replace spec.toml --node";
+    run_shell(
+        &cluster,
+        &format!(
+            "cp ca.pem original.pem; mkdir replaced unrelated restored; cp -Rp authority restored
+            {copy_files} replaced; {replace} signer-0 --operator-config replaced/operator.toml
+            {copy_files} unrelated; {replace} backup-operator --operator-config unrelated/operator.toml
+            {INIT} restored; {INIT} first; mkdir other; cp -Rp first/authority other; {INIT} other"
+        ),
+    );
+    for (ca_files, is_revoked) in [
+        ("replaced/ca.pem", true),
+        ("restored/ca.pem", true),
+        ("unrelated/ca.pem", false),
+        ("other/ca.pem original.pem", false),
+    ] {
+        run_shell(&cluster, &format!("grep -q CRL {ca_files}; cat {ca_files} > ca.pem"));
+        let output = cluster.create_command(["key", "list"]).output().unwrap();
+        assert_eq!(output.status.success(), !is_revoked, "{ca_files}: {output:?}");
+        assert_eq!(String::from_utf8_lossy(&output.stderr).contains("Revoked"), is_revoked);
+    }
 }
 
 /// Revokes ledger-2 in the files of ledger-0 alone, and restarts it on its old certificate.
@@ -429,6 +465,16 @@ fn revoke_operator(cluster: &Cluster) {
     save_operator(cluster, "revoked");
     run_shell(cluster, REPLACE);
     wait_until_refused(cluster, "revoked");
+    replace_client_token(cluster);
+}
+
+/// Call it after a revocation of the operator, which ends the token of the bootstrap.
+fn replace_client_token(cluster: &Cluster) {
+    let path = cluster.get_client_config_path();
+    let old_token = leafsign_client::ClientConfig::load(&path).unwrap().token;
+    let token = run_shell(cluster, "leafsign cluster admin-token create");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(path, text.replace(&old_token, token.trim())).unwrap();
 }
 
 fn count_reloads(node: &Node) -> usize {

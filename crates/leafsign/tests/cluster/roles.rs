@@ -172,7 +172,7 @@ fn revoking_an_operator_certificate_revokes_the_admin_tokens_that_descend_from_i
         fixture.assert_failure(&format!("{leafsign} key list"), 1, "HTTP 401");
     }
     fixture.run_shell(&format!(
-        "{successor} audit search | grep 'revoke 2 tokens of team admin'; leafsign key list
+        "{successor} audit search | grep 'revoke [23] tokens of team admin'; {successor} key list
         echo a > a; LEAFSIGN_TOKEN=$(cat ci) leafsign sign --key key a"
     ));
 }

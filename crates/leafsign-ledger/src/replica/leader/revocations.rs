@@ -22,6 +22,8 @@ pub(super) const STEP_TOKEN_COUNT: usize = 4096;
 pub(super) struct Revocations {
     /// With the scan for their tokens, until it has finished.
     certificates: Option<(Arc<RevokedCertificates>, Option<TokenScan>)>,
+    /// Whether the scan of `certificates` also selects the tokens that name no certificate.
+    is_bootstrap_revoked: bool,
     has_finished_first_scan: bool,
     /// The unfinished requests to revoke all admin tokens, by operation ID.
     requests: BTreeMap<u128, (Vec<Origin>, TokenScan)>,
@@ -67,13 +69,22 @@ impl Revocations {
 
     pub fn run_step(&mut self, entry: &mut EntryBuilder, revoked: &Arc<RevokedCertificates>) {
         self.advance_first_request(entry);
-        self.certificates.take_if(|(scanned, _)| !Arc::ptr_eq(scanned, revoked));
+        let state = entry.get_state();
+        self.certificates.take_if(|(scanned, _)| {
+            !Arc::ptr_eq(scanned, revoked)
+                || (state.tokens.is_bootstrap_revoked && !self.is_bootstrap_revoked)
+        });
         let (_, unfinished_scan) = self.certificates.get_or_insert_with(|| {
-            (revoked.clone(), (!revoked.is_empty()).then(TokenScan::default))
+            // A restored log can lack a revocation. Later on, one replica's wrong files must end nothing.
+            self.is_bootstrap_revoked = state.tokens.is_bootstrap_revoked
+                || (!self.has_finished_first_scan && state.lacks_bootstrap_revocation(revoked));
+            let needs_scan = self.is_bootstrap_revoked || !revoked.is_empty();
+            (revoked.clone(), needs_scan.then(TokenScan::default))
         });
         if let Some(scan) = unfinished_scan {
-            let token_hashes = scan.select_next_tokens(entry.get_state(), |token| {
-                token.login.as_ref().is_some_and(|login| login.has_revoked_certificate(revoked))
+            let token_hashes = scan.select_next_tokens(state, |token| match &token.login {
+                Some(login) => login.has_revoked_certificate(revoked),
+                None => self.is_bootstrap_revoked,
             });
             unfinished_scan.take_if(|scan| scan.is_finished);
             decide_step(entry, token_hashes, "whose operator certificate is revoked");

@@ -1,5 +1,6 @@
 //! How a replica gets back into a group: by copying a peer's state, or by an operator's cold start.
 
+mod admin_rules;
 mod bootstrap;
 mod catch_up;
 mod claims;

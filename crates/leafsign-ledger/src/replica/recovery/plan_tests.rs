@@ -174,6 +174,25 @@ fn refuses_a_restore_whose_entry_exceeds_a_log_record() {
 }
 
 #[test]
+fn replacement_of_the_admin_tokens_deletes_the_admins_rules_of_version_5() {
+    let mut fixture = create_signed_ledger();
+    let rule = leafsign_protocol::login::LoginRule {
+        name: "admins".into(),
+        team: "admin".into(),
+        issuer: "issuer".into(),
+        audience: "audience".into(),
+        claims: Default::default(),
+        role: Some(leafsign_protocol::admin::TokenRole::Admin),
+    };
+    fixture.apply_valid([create_change(crate::state::AdminEvent::SetLoginRule(rule))]);
+    for (new_admin_token_hash, expected_count) in [(None, 1), (Some(Default::default()), 0)] {
+        let request = RestoreRequest { new_admin_token_hash, ..create_request(0) };
+        let plan = plan_request(&create_report(Some(&fixture)), &fixture, request).unwrap();
+        assert_eq!(apply_plan(&fixture, plan).state.login_rules.size(), expected_count);
+    }
+}
+
+#[test]
 fn skips_to_the_stored_ceiling_and_rounds_only_an_uncertified_tree() {
     for (ceiling, expected) in [(40, 40), (70, 96)] {
         let mut lost = create_ledger("h5w8/h5w8", SectorState::Accepted(SECTORS));

@@ -173,6 +173,9 @@ pub fn plan_restore(
     let dropped =
         input.kept.describe_dropped_entries(&changes, |id| limits.record.find_key(id).is_some());
     changes.extend(frozen_keys.iter().map(|key_index| create_freeze(state, *key_index)));
+    if request.new_admin_token_hash.is_some() {
+        super::admin_rules::add_rule_deletions(state, &mut changes);
+    }
 
     let (lost_mark, voids_bindings) = (find_lost_mark(input), !state.header.has_heads());
     let cause = EpochCause::Restored(Restore {

@@ -1,6 +1,6 @@
 //! What earlier releases admitted and this one refuses stops working with the migration (M4).
 
-use leafsign_testkit::cluster::{expect_failure, wait_until};
+use leafsign_testkit::cluster::{expect_failure, expect_success, wait_until};
 
 use super::fixture::Fixture;
 
@@ -97,7 +97,11 @@ fn old_output_directory_revokes_a_later_operator_and_its_admin_token() {
     wait_until("the certificate and its token are refused", || {
         (!is_accepted("cluster status") && !is_accepted("key list")).then_some(())
     });
-    fixture.run("key list");
+    let token = fixture.run("cluster admin-token create --operator-config old/operator.toml");
+    wait_until("the token of the bootstrap is refused", || {
+        (!fixture.create_command("key list").output().unwrap().status.success()).then_some(())
+    });
+    expect_success(fixture.create_command("key list").env("LEAFSIGN_TOKEN", token.trim()));
     fixture.run("cluster status --operator-config old/operator.toml");
 }
 

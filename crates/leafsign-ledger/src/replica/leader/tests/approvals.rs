@@ -341,6 +341,35 @@ fn rise_to_version_6_voids_the_approvals_of_changes_and_keeps_those_of_messages(
 }
 
 #[test]
+fn rise_to_version_6_ends_each_vote_whose_token_is_revoked_or_removed() {
+    let end_credential: [fn(&mut Harness, TokenHash); 4] = [
+        |harness, voter| harness.run_admin(ADMIN_TOKEN, revoke_token("security", voter)).unwrap(),
+        |harness, voter| harness.run_admin(voter, AdminRequest::RevokeOwnToken).unwrap(),
+        |harness, voter| {
+            harness.log_in_person("MAL", "staff");
+            harness.run_admin(ADMIN_TOKEN, revoke_token("security", voter)).unwrap()
+        },
+        |harness, voter| {
+            harness.leader.entry.decide(Decision::RemoveTokens { token_hashes: vec![voter] })
+        },
+    ];
+    for end_credential in end_credential {
+        let mut harness = Harness::with_approvers(5);
+        harness.run_admin(ADMIN_TOKEN, require_approvals("firmware", 3)).unwrap();
+        let (id, voter) = (harness.request_message(), harness.log_in_person("mal", "staff"));
+        harness.run_admin(voter, AdminRequest::Approve(id)).unwrap();
+        harness.cast_votes(id, &STAFF[..2]);
+        assert_eq!(harness.get_approval_state(id), ApprovalState::Approved);
+        end_credential(&mut harness, voter);
+        harness.leader.entry.decide(Decision::RaiseVersion { cluster_version: 6 });
+        harness.commit();
+        assert_eq!(harness.get_approval_state(id), ApprovalState::Pending);
+        harness.cast_votes(id, &["another"]);
+        assert_eq!(harness.get_approval_state(id), ApprovalState::Approved);
+    }
+}
+
+#[test]
 fn retired_key_needs_no_approvals_and_voids_its_open_ones() {
     let mut harness = Harness::with_approvers(6);
     let id = harness.request_message();
