@@ -34,6 +34,6 @@ A model-made test of that fix found one more case. Node.js and systemd give a ch
 
 **Fix.** It also waits for a socket's send queue, which `SO_MEMINFO` shows. An empty queue is not enough: the reader's `close` empties it too. The kernel sets the writer's error before that, so the command checks the error afterwards. `POLLOUT` was no option, since a socket with one short unread record is writable even with the smallest buffer.
 
-**Cost.** Each page waits for its reader, in steps of 1 ms. The command depends on `nix`.
+**Cost.** Each page waits for its reader, in steps of 1 ms. The command depends on `nix`, since neither `rustix` nor `socket2` can read a send queue's length. The macro by which `nix` defines a socket option expands to an `unsafe` call of `getsockopt` in `leafsign-cli`, which `forbid(unsafe_code)` does not flag.
 
 **Test.** `stream_saves_its_cursor_only_for_records_that_were_read_from_a_socket`

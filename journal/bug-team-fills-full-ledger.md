@@ -22,7 +22,7 @@ From cluster version 6 on, the deletion of a rule or a team only *ends* its toke
 A new rule with the same name must not revive the old tokens. A generation number in each token would cost every login some bytes. Refusing the new rule until the sweep has ended would delay the usual way to change a rule. So the sweep lists the IDs that the new rule has issued meanwhile.
 The guard against late copies of a login had its own scan of all tokens at the deletion. It now collects their IDs as they are removed.
 
-A team's approval requests could add megabytes a second to the archive. Each team now has 4 MiB of audit records, and gains 4 KiB a second. The request that exceeds the budget still passes, so a long request cannot starve. The refusal is a 403 with the time to wait: a 429 would be recorded as the call's outcome, and the clients would repeat it until their timeout.
+A team's approval requests could add megabytes a second to the archive. Each team now has 5 MiB of audit records, and gains 4 KiB a second. The request that exceeds the budget still passes, so a long request cannot starve. The refusal is a 403 with the time to wait: a 429 would be recorded as the call's outcome, and the clients would repeat it until their timeout.
 
 **Cost.** The state and the log of version 6 change. An ended token keeps its room in the table until its removal. A new leader starts with full budgets. At version 5 a deletion still removes all tokens at once.
 

@@ -17,8 +17,8 @@ const TOKEN_INTERVAL: Duration = Duration::from_secs(60);
 const TOKEN_BURST_COUNT: u32 = 100;
 
 const APPROVAL_BYTES_PER_SECOND: u64 = 4 << 10;
-/// Twice what a team's open approvals can take.
-const APPROVAL_BURST_BYTES: u64 = 4 << 20;
+/// Above the records of all the approvals that a team can have open, whose digests are in hexadecimal.
+const APPROVAL_BURST_BYTES: u64 = 5 << 20;
 
 #[derive(Clone, Debug, Default)]
 pub struct GrowthBudget {

@@ -118,12 +118,12 @@ fn approval_requests_of_a_team_have_a_budget_in_bytes() {
         let spec = ApprovalSpec { key: "firmware".into(), messages, ..ApprovalSpec::default() };
         harness.run_admin(token_hash, AdminRequest::RequestApproval(spec))
     };
-    (0..3).for_each(|number| request_approval(&mut harness, ADMIN_TOKEN, number).unwrap());
-    let refusal = request_approval(&mut harness, ADMIN_TOKEN, 3).unwrap_err();
+    (0..4).for_each(|number| request_approval(&mut harness, ADMIN_TOKEN, number).unwrap());
+    let refusal = request_approval(&mut harness, ADMIN_TOKEN, 4).unwrap_err();
     assert!(refusal.to_string().contains("repeat the request in"), "{refusal}");
     assert_eq!(request_approval(&mut harness, ADMIN_TOKEN, 2), Ok(()), "a repetition is free");
-    assert_eq!(request_approval(&mut harness, TEAM_TOKEN, 3), Ok(()), "each team has a budget");
-    harness.advance_time(200_000);
-    assert_eq!(request_approval(&mut harness, ADMIN_TOKEN, 3), Ok(()));
-    assert!(request_approval(&mut harness, ADMIN_TOKEN, 4).is_err());
+    assert_eq!(request_approval(&mut harness, TEAM_TOKEN, 4), Ok(()), "each team has a budget");
+    harness.advance_time(300_000);
+    assert_eq!(request_approval(&mut harness, ADMIN_TOKEN, 4), Ok(()));
+    assert!(request_approval(&mut harness, ADMIN_TOKEN, 5).is_err());
 }
