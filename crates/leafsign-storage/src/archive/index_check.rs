@@ -160,6 +160,8 @@ impl Archive {
         let (catalog, index) = (self.reader.catalog.clone(), self.index.get_mut());
         let Some(installed) = self.reader.get_installed_hashes() else { return Ok(()) };
         index.stop_workers();
+        // The check has not seen these.
+        catalog.remove_detached_runs(installed.hashes.get_layout().get_prefix_len())?;
         // A worker may have built this run from bytes that it read before the installation.
         let has_unchecked_run = check.checked_end < installed.hashes.get_layout().get_prefix_len()
             && self.reader.find_unchecked_run(check.checked_end).is_some();

@@ -60,51 +60,6 @@ pub struct RunWriter<'a> {
 }
 
 impl Builder<'_> {
-    /// Indexes `chunks`, whose first record is at `start`. The run has all its filters loaded.
-    pub fn build_run(&self, chunks: Range<u64>, mut start: u64) -> Result<Run> {
-        let chunk_count = chunks.end - chunks.start;
-        if chunk_count == 1 {
-            return self.build_chunk_run(chunks, start);
-        }
-        let (mut parts, part_len) = (Vec::new(), chunk_count.div_ceil(MERGE_FAN_IN));
-        for first in chunks.clone().step_by(part_len as usize) {
-            let part = self.build_run(first..chunks.end.min(first + part_len), start)?;
-            part.filters.write().clear();
-            start = part.get_coverage().range.end;
-            parts.push(Arc::new(part));
-        }
-        let run = self.merge_runs(&parts)?;
-        parts.iter().try_for_each(|part| self.segments.file_system.remove_file(&part.file.name))?;
-        Ok(run)
-    }
-
-    /// Returns the runs between `previous` and `next`. Returns none if a record is damaged, or if the chunks
-    /// no longer end where `next` starts.
-    pub fn fill_gap(
-        &self,
-        previous: Option<&Coverage>,
-        next: &Coverage,
-        max_chunk_count: u64,
-    ) -> Result<Vec<Run>> {
-        let (first_number, mut start) = previous.map_or((0, 0), |it| (it.chunks.end, it.range.end));
-        let (gap, mut runs) = (first_number..next.chunks.start, Vec::new());
-        tracing::warn!(chunks = ?gap, "rebuilding a missing or damaged archive index");
-        for chunks in split_chunks(gap, max_chunk_count) {
-            let run = match self.build_run(chunks, start) {
-                Err(error @ StorageError::Io { .. }) => return Err(error),
-                Err(error) => {
-                    tracing::warn!(%error, "discarding the later indexes");
-                    return Ok(Vec::new());
-                }
-                Ok(run) => run,
-            };
-            run.filters.write().clear();
-            start = run.get_coverage().range.end;
-            runs.push(run);
-        }
-        Ok(if start == next.range.start { runs } else { Vec::new() })
-    }
-
     /// Merges consecutive runs, and leaves their files. The result has all its filters loaded.
     pub fn merge_runs(&self, runs: &[Arc<Run>]) -> Result<Run> {
         let mut binding_counts = BTreeMap::new();
@@ -159,7 +114,8 @@ impl Builder<'_> {
         }
     }
 
-    fn build_chunk_run(&self, chunks: Range<u64>, start: u64) -> Result<Run> {
+    /// Indexes the one chunk of `chunks`, whose first record is at `start`. The run has all its filters loaded.
+    pub fn build_chunk_run(&self, chunks: Range<u64>, start: u64) -> Result<Run> {
         let starts = start..start + self.segments.get_chunk_len();
         self.checksums.verify_range(starts.clone())?;
         let mut entries = ChunkEntries::scan_records(self.segments, &self.hasher, starts)?;

@@ -77,6 +77,8 @@ struct State {
     options: IndexOptions,
     /// They cover a prefix of the archive, in order.
     runs: Vec<Arc<Run>>,
+    /// See [`Run::open_all`]. No lookup uses them, and every lookup fails while there are any.
+    detached_runs: Vec<Arc<Run>>,
     partitions: Arc<PartitionSet>,
     /// See [`IndexView::content_version`].
     content_version: u64,
@@ -106,6 +108,7 @@ struct State {
 
 enum Task {
     Build { chunks: Range<u64>, start: u64 },
+    Rebuild(Arc<Run>),
     Merge { chunks: Range<u64>, runs: Vec<Arc<Run>> },
     MergePartition(HashRange),
     LoadFilters { key_id: u64 },
@@ -145,18 +148,22 @@ impl Catalog {
             };
             builder.fill_gap(previous, &next.coverage, options.index.max_run_chunk_count)
         };
-        let runs = Vec::from_iter(
-            Run::open_all(&self.segments, fill_gap, |run, range| {
-                self.tail_writer.save_run(&*self.segments.file_system, run, range)
-            })?
-            .into_iter()
-            .map(Arc::new),
-        );
+        let (runs, detached_runs) = Run::open_all(&self.segments, fill_gap, |run, range| {
+            self.tail_writer.save_run(&*self.segments.file_system, run, range)
+        })?;
+        let [runs, detached_runs] =
+            [runs, detached_runs].map(|it| Vec::from_iter(it.into_iter().map(Arc::new)));
         let hash_key = runs.first().map_or(options.hash_seed, |run| run.footer.hash_key);
         let checkpoint_lens = [self.segments.get_flushed_len(); 2];
         let free_bytes = self.segments.file_system.get_free_bytes()?;
         let (has_workers, options) = (options.thread_count > 1, options.index);
-        let partitions = PartitionSet::open(&*self.segments.file_system, &runs, &options)?.into();
+        let partitions = PartitionSet::open(
+            &*self.segments.file_system,
+            &runs,
+            &options,
+            detached_runs.is_empty(),
+        )?
+        .into();
         *self.filters.budget.lock() = FilterBudget::new(options.max_filter_len);
         self.filters.key_filters.write().clear();
         *self.state.lock() = State {
@@ -164,6 +171,7 @@ impl Catalog {
             has_workers,
             options,
             runs,
+            detached_runs,
             partitions,
             checkpoint_lens,
             free_bytes,
@@ -215,9 +223,20 @@ impl Catalog {
         self.stale_offset.lock().take()
     }
 
-    /// Durably removes the files of the run that covers `offset`, and of the later ones.
+    /// Returns the records between the runs and the detached ones, if there are any.
+    pub(super) fn find_gap(&self) -> Option<Range<u64>> {
+        let state = self.state.lock();
+        Some(state.get_indexed_end().1..state.detached_runs.first()?.get_coverage().range.start)
+    }
+
+    /// Durably removes the files of the run that covers `offset`, and of the later ones. If `offset` is in
+    /// the gap before the detached runs, it removes none: the filling of that gap checks that they still fit.
     pub fn remove_run_file(&self, offset: u64) -> Result<()> {
-        let (runs, file_system) = (self.list_runs(), &self.segments.file_system);
+        if self.find_gap().is_some_and(|gap| gap.contains(&offset)) {
+            return Ok(());
+        }
+        let (mut runs, file_system) = (self.list_runs(), &self.segments.file_system);
+        runs.extend(self.state.lock().detached_runs.iter().cloned());
         let mut removed = runs.iter().filter(|run| run.get_coverage().range.end > offset);
         let Some(first) = removed.next() else { return Ok(()) };
         // A start keeps the runs after a missing one, so those must be gone first.
@@ -225,6 +244,13 @@ impl Catalog {
         file_system.sync_directory()?;
         file_system.remove_file(&first.file.name)?;
         file_system.sync_directory()
+    }
+
+    /// Durably removes the files of the detached runs, if one starts below `offset`.
+    pub fn remove_detached_runs(&self, offset: u64) -> Result<()> {
+        self.find_gap()
+            .filter(|gap| gap.end < offset)
+            .map_or(Ok(()), |gap| self.remove_run_file(gap.end))
     }
 
     /// Returns the first record of each zone after the runs.
@@ -402,14 +428,15 @@ impl Catalog {
     /// Returns the rebuild of the latest remote run whose records have arrived. An adopted index repeats
     /// its source's errors, so it is no independent check. One rebuild runs at a time, beside the merges.
     fn find_remote_run_task(&self, state: &State) -> Option<Task> {
-        let remote = state.runs.iter().rev().filter(|run| run.file.is_remote());
-        let mut coverages = remote.map(|run| run.get_coverage());
-        if coverages.clone().any(|coverage| state.busy_chunks.contains(&coverage.chunks)) {
+        let mut remote = state.runs.iter().rev().filter(|run| run.file.is_remote());
+        if remote.clone().any(|run| state.busy_chunks.contains(&run.get_coverage().chunks)) {
             return None;
         }
-        let coverage = coverages.find(|coverage| state.is_available(&coverage.chunks))?;
-        (coverage.range.start >= self.segments.remote.get_local_start())
-            .then(|| Task::Build { chunks: coverage.chunks.clone(), start: coverage.range.start })
+        let run = remote.find(|run| state.is_available(&run.get_coverage().chunks))?;
+        // A postponed rebuild only keeps the archive partial; a full disk stops the replica.
+        (run.get_coverage().range.start >= self.segments.remote.get_local_start()
+            && run.file.get_len() <= state.free_bytes / 2)
+            .then(|| Task::Rebuild(run.clone()))
     }
 
     /// Only one thread takes these, so no range needs to be marked as busy.
@@ -430,6 +457,7 @@ impl Catalog {
         let Some(task) = self.take_task(state, kind) else { return false };
         let chunks = match &task {
             Task::Build { chunks, .. } | Task::Merge { chunks, .. } => Some(chunks.clone()),
+            Task::Rebuild(run) => Some(run.get_coverage().chunks.clone()),
             _ => None,
         };
         let (hasher, repair_count) = (TermHasher::new(&state.hash_key), state.repair_count);
@@ -463,8 +491,9 @@ impl Catalog {
             is_cancelled: &self.is_stopping,
         };
         match task {
-            Task::Build { chunks, start } => self.install_run(builder.build_run(chunks, start)?),
-            Task::Merge { runs, .. } => self.install_run(builder.merge_runs(&runs)?),
+            Task::Build { chunks, start } => self.install_runs(builder.build_runs(chunks, start)?),
+            Task::Rebuild(run) => self.install_runs(builder.rebuild_run(&run)?),
+            Task::Merge { runs, .. } => self.install_runs(vec![builder.merge_runs(&runs)?]),
             Task::MergePartition(range) => {
                 self.install_partition(builder.merge_partition(&self.get_view().partitions, range)?)
             }
@@ -540,13 +569,14 @@ impl Catalog {
         unused.try_for_each(|it| self.segments.file_system.remove_file(&it.file.name))
     }
 
-    /// Puts `run` in the place of the runs that it covers, and removes their files.
-    fn install_run(&self, run: Run) -> Result<()> {
-        self.filters.remove_ungranted(&run);
-        let (run, mut state) = (Arc::new(run), self.state.lock());
-        let indices = state.locate_runs(&run.get_coverage().chunks);
-        let replaced = Vec::from_iter(state.runs.splice(indices, [run.clone()]));
-        if matches!(&replaced[..], [rebuilt] if rebuilt.id != run.id) {
+    /// Puts the consecutive `runs` in the place of those that they cover, and removes the files of those.
+    fn install_runs(&self, runs: Vec<Run>) -> Result<()> {
+        runs.iter().for_each(|run| self.filters.remove_ungranted(run));
+        let (runs, mut state) = (Vec::from_iter(runs.into_iter().map(Arc::new)), self.state.lock());
+        let (first, last) = (runs[0].get_coverage(), runs[runs.len() - 1].get_coverage());
+        let indices = state.locate_runs(&(first.chunks.start..last.chunks.end));
+        let replaced = Vec::from_iter(state.runs.splice(indices, runs.iter().cloned()));
+        if matches!(&replaced[..], [rebuilt] if rebuilt.id != runs[0].id) {
             state.content_version += 1;
             self.filters.key_filters.write().clear();
             state.filter_queue.expect_new_filters();
@@ -554,12 +584,12 @@ impl Catalog {
         if let Some(partitions) = state.partitions.with_runs(&state.runs, &state.options) {
             state.partitions = partitions.into();
         }
-        state.zone_starts = state.zone_starts.split_off(&run.get_coverage().range.end);
+        state.zone_starts = state.zone_starts.split_off(&last.range.end);
         self.version.fetch_add(1, Ordering::Release);
         drop(state);
         let names = replaced.iter().map(|replaced| &replaced.file.name);
         names
-            .filter(|name| **name != run.file.name)
+            .filter(|name| **name != runs[0].file.name)
             .try_for_each(|name| self.segments.file_system.remove_file(name))
     }
 }
@@ -597,11 +627,9 @@ impl State {
 
     /// Returns a rebuild, or else the smallest merge of an aligned range of chunks.
     fn find_merge_task(&self) -> Option<Task> {
-        let damaged = self.runs.iter().filter(|run| run.file.is_damaged());
-        let mut coverages = damaged.map(|run| run.get_coverage());
-        if let Some(coverage) = coverages.find(|coverage| self.is_available(&coverage.chunks)) {
-            let (chunks, start) = (coverage.chunks.clone(), coverage.range.start);
-            return Some(Task::Build { chunks, start });
+        let mut damaged = self.runs.iter().filter(|run| run.file.is_damaged());
+        if let Some(run) = damaged.find(|run| self.is_available(&run.get_coverage().chunks)) {
+            return Some(Task::Rebuild(run.clone()));
         }
         // Two merges run at once. A skipped one only slows lookups; a full disk stops the replica.
         let max_merge_len = self.free_bytes / 4;

@@ -9,7 +9,7 @@
 //! | module | job |
 //! |---|---|
 //! | `memtable`, `recent`, `offset_cache`, `tail` | the latest requests |
-//! | `run`, `run_file`, `table`, `filter`, `builder` | the runs |
+//! | `run`, `run_file`, `table`, `filter`, `builder`, `rebuild` | the runs |
 //! | `partition`, `page`, `partition_set`, `partition_merge`, `key_filter` | the partitions |
 //! | `filter_budget`, `filter_queue`, `filters` | which filters are in memory |
 //! | `catalog`, `view` | the files in use, and the background tasks |
@@ -38,6 +38,7 @@ mod prepare;
 mod probes;
 mod read_ahead;
 mod read_pool;
+mod rebuild;
 mod recent;
 mod result_cache;
 pub(super) mod run;
@@ -51,10 +52,12 @@ mod wait_limit;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::thread::JoinHandle;
 
 use foldhash::HashMap;
 
+use self::builder::Builder;
 pub use self::catalog::Catalog;
 use self::catalog::TaskKind;
 use self::filter_budget::KeyUsage;
@@ -123,6 +126,8 @@ pub struct RequestIndex {
     zone_end: u64,
     /// The end of the latest records from another archive.
     copy_end: Option<u64>,
+    /// The records of [`Catalog::find_gap`] that are not verified yet. While there is a gap, nothing is indexed.
+    unverified_gap: Option<Range<u64>>,
 }
 
 impl RequestIndex {
@@ -156,6 +161,7 @@ impl RequestIndex {
             published_chunk_count: chunk_count,
             zone_end: 0,
             copy_end: None,
+            unverified_gap: catalog.find_gap(),
             catalog,
         };
         view.runs.iter().for_each(|run| index.add_placeholders(run));
@@ -272,7 +278,13 @@ impl RequestIndex {
     /// Returns the offset from which the records must be indexed again.
     pub fn take_stale_offset(&mut self) -> Option<u64> {
         let replaced_offset = self.placeholders.find_replaced_offset(&self.catalog);
-        self.catalog.take_stale_offset().into_iter().chain(replaced_offset).min()
+        let repaired_gap = self.verify_gap().ok().flatten();
+        self.catalog
+            .take_stale_offset()
+            .into_iter()
+            .chain(replaced_offset)
+            .chain(repaired_gap)
+            .min()
     }
 
     /// Returns `None` while a damaged record stops the indexing, as the earlier file knows more.
@@ -317,6 +329,11 @@ impl RequestIndex {
     }
 
     pub fn index_missing_records(&mut self, writer: &Writer) -> Result<()> {
+        if self.verify_gap()?.is_some() {
+            return Err(StorageError::NotFetched {
+                file: "the runs after a repaired record".into(),
+            });
+        }
         let mut verified_end = 0;
         while self.open_memtable.range.end < writer.len() {
             let offset = self.open_memtable.range.end;
@@ -332,6 +349,18 @@ impl RequestIndex {
             }
         }
         Ok(())
+    }
+
+    /// Returns the start of the gap before the detached runs, if there is one. Fails while it has a damaged record.
+    fn verify_gap(&mut self) -> Result<Option<u64>> {
+        let Some(gap) = &mut self.unverified_gap else { return Ok(None) };
+        let Catalog { segments, checksums, .. } = &*self.catalog;
+        let is_cancelled = &AtomicBool::new(false);
+        let result =
+            Builder { segments, checksums, hasher: self.hasher, is_cancelled }.verify_records(gap);
+        // The repair's scans start there.
+        self.catalog.add_zone_start(gap.start);
+        result.map(|()| Some(self.view.get_indexed_len()))
     }
 
     fn insert_records(&mut self, records: &[u8], offset: u64) -> Result<()> {

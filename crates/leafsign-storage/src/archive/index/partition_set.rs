@@ -65,11 +65,12 @@ impl Default for PartitionSet {
 }
 
 impl PartitionSet {
-    /// Opens the partitions that cover any of `runs`, and removes all other files of partitions.
+    /// Opens the partitions that cover any of `runs`. With `removes_others`, it removes all other files of partitions.
     pub fn open(
         file_system: &dyn FileSystem,
         runs: &[Arc<Run>],
         options: &IndexOptions,
+        removes_others: bool,
     ) -> Result<Self> {
         let mut set = Self::default().with_runs(runs, options).unwrap_or_default();
         let mut names = file_system.list_files()?;
@@ -86,7 +87,8 @@ impl PartitionSet {
             }
         }
         let used_names = BTreeSet::from_iter(set.list_partitions().map(|it| &it.file.name));
-        let mut unused_names = names.iter().filter(|name| !used_names.contains(name));
+        let mut unused_names =
+            names.iter().filter(|name| removes_others && !used_names.contains(name));
         unused_names.try_for_each(|name| file_system.remove_file(name))?;
         Ok(set)
     }

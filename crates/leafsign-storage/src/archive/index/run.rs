@@ -61,6 +61,15 @@ pub struct KeySummary {
     pub filter_position: u64,
 }
 
+/// The result of building the runs that are missing between two others.
+pub enum GapFill {
+    Filled(Vec<Run>),
+    /// A record is damaged. The gap can be filled after its repair.
+    AwaitsRepair,
+    /// The later runs are of no use.
+    Failed,
+}
+
 impl Run {
     /// `footer_bytes` are the encoding of `footer` in `file`.
     pub fn new(file: RunFile, footer: Footer, footer_bytes: &[u8]) -> Self {
@@ -68,16 +77,17 @@ impl Run {
         Self { file, footer, id, filters: RwLock::default() }
     }
 
-    /// Returns the longest runs that index a prefix of `segments`, and durably removes all other
-    /// index files: they must be gone before other records take their offsets.
+    /// Returns the longest runs that index a prefix of `segments`, and the *detached* ones, which follow a
+    /// gap that awaits the repair of a record. It durably removes all other index files: they must be gone
+    /// before other records take their offsets.
     ///
     /// `fill_gap` builds the missing runs between the previous one and an intact later one, if it can.
     /// Before the removal, `save_cut_run` gets a run that ends beyond the archive, and the range of it to keep.
     pub fn open_all(
         segments: &Segments,
-        fill_gap: impl Fn(Option<&Coverage>, &Footer) -> Result<Vec<Self>>,
+        fill_gap: impl Fn(Option<&Coverage>, &Footer) -> Result<GapFill>,
         save_cut_run: impl FnOnce(&Self, Range<u64>) -> Result<()>,
-    ) -> Result<Vec<Self>> {
+    ) -> Result<(Vec<Self>, Vec<Self>)> {
         let file_system = &*segments.file_system;
         let (mut runs, mut cut_run) = (Vec::<Self>::new(), None);
         let len = segments.get_flushed_len();
@@ -85,7 +95,7 @@ impl Run {
             file_system.list_files()?.iter().filter_map(|name| parse_file_name(name)),
         );
         candidates.sort_by_key(|chunks| (chunks.start, std::cmp::Reverse(chunks.end)));
-        let mut has_unfilled_gap = false;
+        let (mut has_unfilled_gap, mut attached_count) = (false, None);
         for chunks in candidates {
             let previous = runs.last().map(|run| &run.footer);
             let next_number = previous.map_or(0, |footer| footer.coverage.chunks.end);
@@ -96,10 +106,15 @@ impl Run {
                 Ok(Some(run)) if run.get_coverage().range.end > len => {
                     cut_run = Some(run).filter(|_| chunks.start == next_number).or(cut_run)
                 }
-                Ok(Some(run)) if chunks.start > next_number => {
-                    let filled = fill_gap(previous.map(|it| &it.coverage), &run.footer)?;
-                    has_unfilled_gap = filled.is_empty();
-                    runs.extend(filled.into_iter().chain((!has_unfilled_gap).then_some(run)));
+                Ok(Some(run)) if chunks.start > next_number && attached_count.is_none() => {
+                    match fill_gap(previous.map(|it| &it.coverage), &run.footer)? {
+                        GapFill::Filled(filled) => runs.extend(filled.into_iter().chain([run])),
+                        GapFill::AwaitsRepair => {
+                            attached_count = Some(runs.len());
+                            runs.push(run);
+                        }
+                        GapFill::Failed => has_unfilled_gap = true,
+                    }
                 }
                 Ok(run) => runs.extend(run),
                 Err(error @ StorageError::Io { .. }) => return Err(error),
@@ -118,7 +133,8 @@ impl Run {
             }
         }
         remove_other_files(file_system, &runs)?;
-        Ok(runs)
+        let detached_runs = runs.split_off(attached_count.unwrap_or(runs.len()));
+        Ok((runs, detached_runs))
     }
 
     pub fn get_coverage(&self) -> &Coverage {

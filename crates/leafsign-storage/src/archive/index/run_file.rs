@@ -185,6 +185,13 @@ impl RunFile {
         Ok(None)
     }
 
+    /// Empties this damaged file, since its removal frees no space while lookups have it open. Every later
+    /// read reports damage.
+    pub fn free_damaged_bytes(&self) -> Result<()> {
+        assert!(self.is_damaged(), "{} is not damaged", self.name);
+        self.file.set_len(0)
+    }
+
     /// Also schedules the rebuild of the run, or another fetch of a remote one.
     pub fn report_damage(&self, detail: impl ToString) -> StorageError {
         if let Some(error) = self.file.reject_fetched_bytes() {

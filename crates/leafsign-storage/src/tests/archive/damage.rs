@@ -1,3 +1,4 @@
+use super::partitions::{create_small_options, open_partitioned};
 use super::*;
 use crate::{ScrubCursor, StorageError};
 
@@ -223,30 +224,88 @@ fn rebuilds_only_the_run_whose_footer_is_damaged_or_whose_file_is_missing() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: the later runs are discarded")]
-fn known_issue_keeps_the_runs_after_a_damaged_run_with_a_damaged_record() {
-    let (disk, len) = create_filled_disk(1500);
-    let names = list_files(&disk, RUN_PREFIX);
-    assert!(names.len() >= 4, "{names:?}");
-    disk.flip_bit(&names[0], 8 * (read_file(&disk, &names[0]).len() as u64 - 1));
-    disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + 20));
-    let _archive = open_archive(&disk, len).unwrap();
-    assert!(
-        list_files(&disk, RUN_PREFIX).ends_with(&names[1..]),
-        "known issue: the later runs are discarded"
-    );
+fn damage_footer(disk: &MemoryFileSystem, name: &str) {
+    assert!(disk.flip_bit(name, 8 * (read_file(disk, name).len() as u64 - 1)));
 }
 
 #[test]
-#[should_panic(expected = "known issue: the rebuild fills the disk")]
-fn known_issue_rebuilds_a_run_that_is_longer_than_the_free_space() {
+fn keeps_the_runs_and_partitions_after_a_damaged_run_with_a_damaged_record() {
+    let (original, options) = (MemoryFileSystem::new(), create_small_options(0));
+    let len = fill_archive(&mut open_partitioned(&original, &options, 0).unwrap(), 0..1500);
+    let peer = open_partitioned(&original, &options, len).unwrap().create_reader();
+    let names = list_files(&original, RUN_PREFIX);
+    // A start does not read this frame, so the damage remains unless the run is built again.
+    original.flip_bit(&names[5], 8 * 40);
+    let expected_files = read_files(&original, "archive-index-");
+    // A rebuild that does not continue the intact runs would use another hash key.
+    let options = StorageOptions { hash_seed: [2; 16], ..options };
+    for (name, position) in [(&names[0], 20), (&names[1], SEGMENT_LEN - 1)] {
+        let disk = original.deep_copy();
+        damage_footer(&disk, name);
+        let number = u64::from(position != 20);
+        disk.flip_bit(&Archive::format_segment_name(number), 8 * (SEGMENT_HEADER_LEN + position));
+        // The second start finds what the first has kept.
+        drop(open_partitioned(&disk, &options, len).unwrap());
+        let archive = open_partitioned(&disk, &options, len).unwrap();
+        for number in [0, 700, 1499, 5000] {
+            assert!(is_corrupt(find_number(&archive, number)), "request {number}");
+        }
+        repair_from(&archive.create_reader(), &peer);
+        check_bindings(&archive, 1500, 500);
+        assert!(read_files(&disk, "archive-index-") == expected_files, "{name}");
+    }
+}
+
+#[test]
+fn truncation_removes_the_runs_after_a_gap_that_awaits_a_repair() {
+    let disk = MemoryFileSystem::new();
+    let mut archive = open_archive(&disk, 0).unwrap();
+    let [short_len, len] = [0..1000, 1000..1500].map(|numbers| fill_archive(&mut archive, numbers));
+    drop(archive);
+    let peer = open_archive(&disk.deep_copy(), len).unwrap().create_reader();
+    damage_footer(&disk, &list_files(&disk, RUN_PREFIX)[0]);
+    disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + 20));
+    let mut archive = open_archive(&disk, len).unwrap();
+    archive.truncate(short_len).unwrap();
+    fill_archive(&mut archive, 5000..5600);
+    repair_from(&archive.create_reader(), &peer);
+    check_bindings(&archive, 1000, 1);
+    (5000..5600).for_each(|number| assert!(find_number(&archive, number).unwrap().is_some()));
+}
+
+#[test]
+fn rebuilds_a_run_that_is_longer_than_the_free_space() {
+    // The footer is read at a start, and the other frame by a lookup.
+    for is_footer in [true, false] {
+        let (disk, len) = create_filled_disk(1500);
+        open_archive(&disk, len).unwrap().flush().unwrap();
+        let name = &list_files(&disk, RUN_PREFIX)[0];
+        let intact = read_file(&disk, name);
+        disk.flip_bit(name, 8 * if is_footer { intact.len() as u64 - 1 } else { 40 });
+        disk.set_capacity(Some(disk.get_used_len() + intact.len() as u64 * 3 / 4));
+        let mut archive = open_archive(&disk, len).unwrap();
+        check_bindings(&archive, 1500, 1);
+        assert!(!list_files(&disk, RUN_PREFIX).contains(name));
+        check_bindings(&open_archive(&disk.deep_copy(), len).unwrap(), 1500, 1);
+        disk.set_capacity(None);
+        fill_archive(&mut archive, 0..0);
+        assert!(read_file(&disk, name) == intact);
+    }
+}
+
+#[test]
+fn keeps_a_damaged_run_on_a_full_disk_while_one_of_its_records_is_damaged() {
     let (disk, len) = create_filled_disk(1500);
+    let mut archive = open_archive(&disk, len).unwrap();
+    archive.flush().unwrap();
     let name = &list_files(&disk, RUN_PREFIX)[0];
-    let run_len = read_file(&disk, name).len() as u64;
-    disk.flip_bit(name, 8 * (run_len - 1));
-    disk.set_capacity(Some(disk.get_used_len() + run_len * 3 / 4));
-    assert!(open_archive(&disk, len).is_ok(), "known issue: the rebuild fills the disk");
+    disk.flip_bit(name, 8 * 40);
+    disk.flip_bit("archive-00000001", 8 * 500);
+    let damaged = read_file(&disk, name);
+    disk.set_capacity(Some(disk.get_used_len() + damaged.len() as u64 * 3 / 4));
+    assert!((0..1500).any(|number| is_corrupt(find_number(&archive, number))));
+    archive.flush().unwrap();
+    assert!(read_file(&disk, name) == damaged);
 }
 
 #[test]
