@@ -605,9 +605,8 @@ impl Read {
             Self::CheckLeaf { .. } | Self::Certify(_) | Self::HashCertificates(_) => {
                 JobQueueKind::Hash
             }
-            Self::Export { .. } | Self::Archive { .. } | Self::History { .. } => {
-                JobQueueKind::Export
-            }
+            Self::Export { .. } | Self::Archive { .. } => JobQueueKind::Export,
+            Self::History { request, .. } => JobQueueKind::select_for_history(request),
             Self::Status { .. } | Self::PublicKey(_) => JobQueueKind::Describe,
             Self::LeafHashes(task) => task.get_queue_kind(),
             Self::Prefix { .. } => JobQueueKind::Build,

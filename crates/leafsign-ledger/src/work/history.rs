@@ -44,7 +44,7 @@ impl Applier {
             result => matches!(result, Ok(Some(true))),
         };
         let install_count = self.install_count;
-        Ok(Job::new(JobQueueKind::Export, move |context| {
+        Ok(Job::new(JobQueueKind::select_for_history(&request), move |context| {
             let result = match has_mark.then(|| context.get_archive().read_history(&request)) {
                 Some(Ok(bytes)) if matches!(request, HistoryRequest::Excerpts(_)) => {
                     Ok(OperatorReply::UrgentChunk(bytes.into()))
@@ -57,6 +57,12 @@ impl Applier {
             let result = result.map_err(OperatorError::Unavailable);
             Ok(JobOutput::Answer { install_count, caller, result })
         }))
+    }
+}
+
+impl JobQueueKind {
+    pub(super) fn select_for_history(request: &HistoryRequest) -> Self {
+        if matches!(request, HistoryRequest::Excerpts(_)) { Self::Excerpt } else { Self::Export }
     }
 }
 

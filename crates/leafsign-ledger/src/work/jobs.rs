@@ -47,6 +47,8 @@ pub enum JobQueueKind {
     Checkpoint,
     /// The check of built slices, which may wait for an idle core.
     Idle,
+    /// Reads of excerpts for a partial copy. On a slow disk they would starve the exports that end them.
+    Excerpt,
 }
 
 /// The signer's submission that a reply answers.
@@ -224,7 +226,7 @@ pub enum JobOutput {
 }
 
 impl JobQueueKind {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Tree,
         Self::TreeCheck,
         Self::Hash,
@@ -237,6 +239,7 @@ impl JobQueueKind {
         Self::Fetch,
         Self::Checkpoint,
         Self::Idle,
+        Self::Excerpt,
     ];
 
     pub fn get_thread_count(self) -> usize {
@@ -255,7 +258,7 @@ impl JobQueueKind {
     /// Returns the most jobs that may run or wait; the replica refuses further requests.
     pub fn get_capacity(self) -> usize {
         match self {
-            Self::Tree | Self::Export => 4096,
+            Self::Tree | Self::Export | Self::Excerpt => 4096,
             Self::Describe | Self::Slice => 1024,
             Self::Hash | Self::Build => 64,
             // A refused check is requested again while its tree is unreadable.

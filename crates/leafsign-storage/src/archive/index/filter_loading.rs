@@ -1,6 +1,6 @@
 //! Loads and frees filters as the budget grants them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -15,6 +15,8 @@ use crate::{Result, StorageError};
 
 /// The filter of this many bindings is read about as fast as one page of a table.
 const MAX_INLINE_LOAD_COUNT: u64 = 32 << 10;
+/// No link fetches so many ranges of pages between two reviews.
+const MAX_BUSY_RANGE_COUNT: usize = 64 << 10;
 
 impl Catalog {
     /// Returns the bytes of memory that the filters and the partitions' fences take.
@@ -107,12 +109,16 @@ impl Catalog {
         self.free_ungranted_filters(&view, &budget);
 
         let is_fetched = view.partitions.is_fetched();
+        let fetched_keys =
+            if is_fetched { Vec::new() } else { self.fetch_busy_pages(&view, &budget) };
         let mut due_keys = Vec::from_iter(budget.list_keys().filter_map(|(key_id, grant)| {
             let (filter, grade) = (filters.find_key_filter(key_id), grant.key_filter_grade);
             let is_outdated =
                 |it: &Arc<KeyFilter>| it.find_outdated_shard(&view.partitions, grade).is_some();
             let is_due = grant.has_run_filters && lens[&key_id].lacks_run_filter
-                || is_fetched && grade > 0 && filter.as_ref().is_none_or(is_outdated);
+                || (is_fetched || fetched_keys.contains(&key_id))
+                    && grade > 0
+                    && filter.as_ref().is_none_or(is_outdated);
             // The other keys need the memory that its replacement frees.
             let is_too_long = filter.is_some_and(|it| it.get_highest_grade() > grade);
             is_due.then(|| (key_id, is_too_long, budget.get_weight(key_id)))
@@ -135,7 +141,9 @@ impl Catalog {
         }
         let (view, grade) = (self.get_view(), grant.key_filter_grade);
         let set = &view.partitions;
-        if grade == 0 || set.has_remote_partition() && !set.is_fetched() {
+        if grade == 0
+            || set.has_remote_partition() && set.list_unfetched_pages(key_id).next().is_some()
+        {
             return Ok(false);
         }
         let filter = self.filters.find_key_filter(key_id);
@@ -145,6 +153,26 @@ impl Catalog {
         let shard = filter.build_shard(set, (key_id, index), grade, pace_read)?;
         self.install_key_filter(key_id, filter.with_shard(index, shard), &view);
         Ok(true)
+    }
+
+    /// Makes a partial archive fetch the pages of its busiest keys first. Returns those that have all theirs.
+    fn fetch_busy_pages(&self, view: &IndexView, budget: &FilterBudget) -> Vec<u64> {
+        let mut key_ids =
+            Vec::from_iter(budget.list_keys().filter(|(_, grant)| grant.is_busy).map(|it| it.0));
+        key_ids
+            .sort_by(|left, right| budget.get_weight(*right).total_cmp(&budget.get_weight(*left)));
+        let (mut pages, mut fetched_keys) = (VecDeque::new(), Vec::new());
+        for key_id in key_ids {
+            let earlier_count = pages.len();
+            pages.extend(view.partitions.list_unfetched_pages(key_id));
+            if pages.len() == earlier_count {
+                fetched_keys.push(key_id);
+            } else if pages.len() >= MAX_BUSY_RANGE_COUNT {
+                break;
+            }
+        }
+        self.segments.remote.demands.lock().busy_pages = pages;
+        fetched_keys
     }
 
     fn free_ungranted_filters(&self, view: &IndexView, budget: &FilterBudget) {

@@ -178,6 +178,15 @@ impl PartitionSet {
         self.list_partitions().all(|it| it.file.has_range(&(0..it.file.get_len())))
     }
 
+    /// Yields the pages of `key_id` that are not all fetched, with the ID of their partition.
+    pub fn list_unfetched_pages(&self, key_id: u64) -> impl Iterator<Item = (u64, Range<u64>)> {
+        let key_group = compute_key_group(key_id);
+        self.list_partitions().filter(|it| it.file.is_remote()).filter_map(move |partition| {
+            let positions = partition.locate_pages(&(key_group..=key_group | FINGERPRINT_MASK));
+            (!partition.file.has_range(&positions)).then(|| (partition.get_id(), positions))
+        })
+    }
+
     /// Returns the end of the first runs that every slot covers.
     pub fn get_covered_len(&self) -> u64 {
         let count = self.lacking_counts.iter().take_while(|count| **count == 0).count();

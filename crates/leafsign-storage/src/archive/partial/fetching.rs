@@ -1,9 +1,9 @@
 //! Chooses the bytes to fetch next, and stores them.
 //!
 //! The demands of failed reads go first: the excerpts, which every new request needs, and then the ranges.
-//! The background then takes the segments after the full runs, whose runs the source soon replaces; the
-//! partitions, which end the excerpts; and the older
-//! segments, newest first. It takes no run, since those are rebuilt from the records.
+//! The background then takes the busy keys' pages, which end their excerpts; the segments after the full
+//! runs, whose runs the source soon replaces; the rest of the partitions; and the older segments, newest
+//! first. It takes no run, since those are rebuilt from the records.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -217,6 +217,13 @@ impl RemoteFiles {
     }
 
     fn add_background_ranges(&self, state: &mut State, list: &mut FetchList) {
+        while list.free_len > 0 && state.replacement.is_none() {
+            let Some((id, range)) = self.demands.lock().busy_pages.pop_front() else { break };
+            state.index_files.get(&id).inspect(|file| list.add_gaps(file, &range));
+            if list.free_len == 0 {
+                self.demands.lock().busy_pages.push_front((id, range));
+            }
+        }
         let full_len = state.manifest.index.as_ref().map_or(0, |(_, listing)| listing.full_len);
         let first_recent = full_len / self.segment_len;
         self.add_segments(state, first_recent..u64::MAX, list);

@@ -14,6 +14,9 @@ use crate::archive::remote::request::{
 use crate::error::ensure_argument;
 use crate::{ArchiveReader, Result, StorageError};
 
+/// The reads of one request for excerpts that are in flight. More would delay the syncs of the log on a slow disk.
+const MAX_OVERLAPPING_COUNT: usize = 8;
+
 const _: () = assert!(RUN_HEADER_LEN <= LISTED_HEADER_LEN, "an outline includes the header");
 
 impl ArchiveReader {
@@ -82,7 +85,6 @@ impl ArchiveReader {
         }
     }
 
-    /// The disk reads overlap.
     fn read_excerpts(&self, probes: &[PageProbe]) -> Result<Vec<Bytes>> {
         let set = self.catalog.get_view().partitions;
         let find_partition = |&PageProbe { file_id, sort_key, .. }: &PageProbe| {
@@ -94,13 +96,19 @@ impl ArchiveReader {
             })
         };
         let partitions = probes.iter().map(find_partition).collect::<Result<Vec<_>>>()?;
-        let pairs = partitions.iter().zip(probes);
-        pairs.clone().for_each(|(partition, probe)| partition.prefetch_local_page(probe.position));
-        pairs
-            .map(|(partition, probe)| {
-                Ok(partition.read_excerpt(probe.position, probe.sort_key)?.into())
-            })
-            .collect()
+        let mut excerpts = Vec::with_capacity(probes.len());
+        for (partitions, probes) in
+            partitions.chunks(MAX_OVERLAPPING_COUNT).zip(probes.chunks(MAX_OVERLAPPING_COUNT))
+        {
+            let pairs = partitions.iter().zip(probes);
+            pairs
+                .clone()
+                .for_each(|(partition, probe)| partition.prefetch_local_page(probe.position));
+            for (partition, probe) in pairs {
+                excerpts.push(partition.read_excerpt(probe.position, probe.sort_key)?.into());
+            }
+        }
+        Ok(excerpts)
     }
 
     /// Lists the runs that end by `end`, and the partitions.

@@ -26,6 +26,9 @@ pub type RangeQueue = VecDeque<(FileId, Range<u64>)>;
 pub struct Demands {
     pub short_ranges: RangeQueue,
     pub long_ranges: RangeQueue,
+    /// The pages of the busy keys in the partitions, by file ID, which the background fetches first. They
+    /// do not count as requested.
+    pub busy_pages: VecDeque<(u64, Range<u64>)>,
     /// An index file whose fetched bytes have failed a checksum.
     pub rejected_id: Option<u64>,
     unsent_probes: VecDeque<PageProbe>,

@@ -358,6 +358,26 @@ fn looks_up_new_requests_without_fetching_a_page_for_each() {
     }
 }
 
+/// Each excerpt costs the source a read of its disk.
+#[test]
+fn fetches_the_pages_of_the_busy_keys_before_the_records() {
+    let source = Replica::create_full(1);
+    let mut replica = Replica::create_partial(&source);
+    measure_new_requests((&mut replica, &source), DEMANDS_ONLY, 0..5000);
+    let mut requests = Vec::new();
+    while !requests.iter().any(|request| matches!(request, HistoryRequest::Records { .. })) {
+        let answer = |request: &HistoryRequest| {
+            requests.push(request.clone());
+            source.archive.create_reader().read_history(request).ok()
+        };
+        replica.fetch_with(WITH_BACKGROUND, answer).unwrap();
+    }
+    let filter_len = replica.archive.create_reader().get_filter_len();
+    assert_eq!(measure_new_requests((&mut replica, &source), DEMANDS_ONLY, 5000..5100), (0, 0));
+    assert!(replica.archive.create_reader().get_filter_len() > filter_len + COUNT);
+    (0..COUNT).for_each(|number| replica.check_number(&source, number));
+}
+
 #[test]
 fn finds_each_old_request_through_excerpts() {
     let source = create_source_with_many_pages();
