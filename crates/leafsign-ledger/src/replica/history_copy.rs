@@ -34,6 +34,8 @@ pub struct HistoryCopy {
     excerpt_source: Option<Slot>,
     /// The first and the latest failure of `index_source` since it last supplied bytes.
     index_failures: Option<Range<Duration>>,
+    /// The latest of each source. The records and the index can come from different distances.
+    round_trips: BTreeMap<Slot, Duration>,
     /// By sequence.
     requests: BTreeMap<u64, SentRequest>,
     next_sequence: u64,
@@ -96,6 +98,7 @@ impl HistoryCopy {
             index_source: copy.and_then(|copy| copy.index_source),
             excerpt_source: None,
             index_failures: None,
+            round_trips: BTreeMap::new(),
             requests: BTreeMap::new(),
             next_sequence: entropy.rotate_left(32) >> 1,
             last_reply: (now, now),
@@ -198,6 +201,9 @@ impl HistoryCopy {
         let Some(bytes) = bytes else { return self.record_failure(now, request) };
         let SentRequest { source, fetch: Fetch { request, is_background }, permit } = request;
         self.last_reply = (now, self.last_reply.1.max(permit.get_sent_at()));
+        self.windows[1].set_target_delay(
+            self.round_trips.get(&source).copied().unwrap_or_default() + BACKGROUND_QUEUE_DELAY,
+        );
         self.windows[usize::from(is_background)].complete(now, permit);
         if matches!(request, HistoryRequest::IndexBytes(_) | HistoryRequest::Excerpts(_)) {
             self.index_failures = None;
@@ -245,9 +251,7 @@ impl HistoryCopy {
         let has_failed = std::mem::take(&mut self.has_record_failure);
         let record_source = select_source(self.record_source, has_failed);
         self.record_source = record_source.map(|source| source.slot);
-        if let Some(source) = record_source {
-            self.windows[1].set_target_delay(source.round_trip + BACKGROUND_QUEUE_DELAY);
-        }
+        self.round_trips.extend(sources.iter().map(|source| (source.slot, source.round_trip)));
         if self.index_source.is_none() {
             // Each new request costs the source a read, and the loss of the leader needs this replica at once.
             self.index_source = sources.iter().min_by_key(|it| it.is_leader).map(|it| it.slot);
@@ -293,5 +297,42 @@ impl HistoryCopy {
         self.next_sequence += 1;
         self.requests.insert(sequence, SentRequest { source, fetch, permit });
         Some(HistoryEvent::Request { source, sequence, request })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fetches_the_index_from_a_distant_follower_with_a_full_window() {
+        let sources = [(0, 65, true), (1, 140, false)].map(|(slot, round_trip_ms, is_leader)| {
+            HistorySource {
+                slot: Slot(slot),
+                round_trip: Duration::from_millis(round_trip_ms),
+                has_excerpts: true,
+                is_leader,
+            }
+        });
+        let partial = PartialCopy { missing_len: 1, index_source: None, has_backup: false };
+        let (mut copy, mut now) =
+            (HistoryCopy::new(Duration::ZERO, 0, Some(partial), 1 << 30), Duration::ZERO);
+        for _ in 0..10 {
+            let [HistoryEvent::Exchange { limits: Some(limits), .. }, ..] =
+                copy.poll(now, &sources)[..]
+            else {
+                panic!("no exchange starts at {now:?}");
+            };
+            assert_eq!(limits.background_len, MAX_WINDOW_LEN as u64);
+            let request = HistoryRequest::IndexBytes(vec![(0, 0..MAX_CHUNK_LEN as u64)]);
+            let fetches = vec![Fetch { request, is_background: true }];
+            let [HistoryEvent::Request { source: Slot(1), sequence, .. }] =
+                copy.handle_exchanged(now, None, fetches, false)[..]
+            else {
+                panic!("the follower gets no request at {now:?}");
+            };
+            now += sources[1].round_trip;
+            copy.handle_reply(now, sequence, Some(Bytes::new()));
+        }
     }
 }
