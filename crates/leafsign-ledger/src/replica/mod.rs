@@ -274,6 +274,7 @@ impl Replica {
             Input::LinkReset(slot) => {
                 self.proposals.handle_link_reset(slot);
                 self.history_copy.handle_link_reset(now.monotonic, slot);
+                self.leaf_reviews.fetches.repeat_requests(|peer| peer == slot);
             }
             Input::Store(response) => {
                 self.stores.get_objects().handle_response(now.monotonic, response)
@@ -337,6 +338,7 @@ impl Replica {
             self.process_consensus(actions);
             self.measure_backlog();
             self.dispatch_committed_entries(actions);
+            self.resume_appends(actions);
         }
         if self.timers.restart_if_due(Timer::Maintenance, now, MAINTENANCE_INTERVAL) {
             self.run_maintenance(actions);
