@@ -46,7 +46,7 @@ impl Replica {
                 store_id: self.stores.get_head_store_id(),
                 set_number: self.stores.get_set_number(),
                 vote_floor: self.raft.get_vote_floor().map(|mark| mark.position),
-                can_write_records: self.stores.can_write_records(),
+                can_write_records: self.stores.can_write_records(self.now.monotonic),
                 is_electable: self.outage.is_electable(),
                 is_confirmed: self.gate.is_confirmed(),
             })),

@@ -317,16 +317,18 @@ impl Stores {
     }
 
     /// Returns false if the stores that fail or are empty leave no majority of one set. Empty stores alone
-    /// do not count: they are empty for every replica.
-    pub fn can_write_records(&self) -> bool {
+    /// do not count: they are empty for every replica. A long record counts as failing until it is read.
+    pub fn can_write_records(&self, now: Duration) -> bool {
+        let is_failing =
+            |object: &Object| object.get_error().is_some() || object.is_first_read_slow(now);
         let objects = self.records.list_objects(&self.objects);
         let unusable = objects.clone().filter(|(store_id, object)| {
-            object.get_error().is_some()
+            is_failing(object)
                 || matches!(self.classify_record(*store_id, object), RecordState::Empty)
         });
         let is_unusable =
             |member: &StoreMember| unusable.clone().any(|(id, _)| id == member.store_id);
-        objects.clone().all(|(_, object)| object.get_error().is_none())
+        objects.clone().all(|(_, object)| !is_failing(object))
             || self.records.get_membership().has_quorum(|member| !is_unusable(member))
     }
 
@@ -606,4 +608,18 @@ fn describe_unusable(content: Option<&Content>) -> String {
 
 fn get_latency_us(object: &Object) -> Option<u64> {
     object.get_latency().map(|latency| latency.as_micros() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::fixtures::create_config;
+
+    #[test]
+    fn cannot_write_records_during_their_slow_first_reads() {
+        let mut stores = Stores::new(&create_config());
+        stores.poll_records(Duration::ZERO);
+        assert!(stores.can_write_records(Duration::from_millis(500)));
+        assert!(!stores.can_write_records(Duration::from_secs(2)));
+    }
 }

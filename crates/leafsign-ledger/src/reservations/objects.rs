@@ -453,6 +453,13 @@ impl Object {
         }
     }
 
+    /// Returns whether its first read has taken longer than that of a short object does.
+    pub fn is_first_read_slow(&self, now: Duration) -> bool {
+        self.observation.is_none()
+            && self.in_flight.is_some()
+            && now > self.started_at + MIN_STORE_TIMEOUT
+    }
+
     /// Returns whether it fails, by an operation from `min_sequence` on.
     pub fn has_failed_since(&self, min_sequence: u64) -> bool {
         self.failure.as_ref().is_some_and(|failure| failure.sequence >= min_sequence)
