@@ -14,16 +14,16 @@ fn slow_down_records(world: &mut World, record_transfer_ms: u64) {
 fn reserve_outlasts_slow_writes_of_the_record() {
     let settings = Settings { key_params: "h10w2/h10w2", ..create_settings() };
     assert_passes(&settings, |world| {
-        slow_down_records(world, 7000);
+        slow_down_records(world, 5000);
         // The first writes show their duration.
-        for _ in 0..150 {
+        for _ in 0..160 {
             let request = world.create_sign_request(MAIN_KEY);
             world.send_request(0, request);
-            world.run_for(200)?;
+            world.run_for(100)?;
         }
-        for _ in 0..100 {
-            assert!(try_sign(world, 0, MAIN_KEY, 1000)?, "a request has waited for the record");
-            world.run_for(200)?;
+        for _ in 0..300 {
+            assert!(try_sign(world, 0, MAIN_KEY, 500)?, "a request has waited for the record");
+            world.run_for(100)?;
         }
         slow_down_records(world, 0);
         Ok(())
