@@ -39,6 +39,11 @@ const MAX_TARGET_DELAY: Duration = LEDGER_TIMEOUT.checked_div(2).unwrap();
 const MAX_BATCH_BYTES: usize = 60 << 10;
 /// A window that left as one batch would have room only once per round trip.
 const BATCHES_PER_WINDOW: usize = 4;
+/// One late answer fits the window to 250 ms of the present load. An election takes twice as long, and can
+/// double that load. So the window admits this multiple after the answer to a batch that neither filled
+/// it nor met a backlog.
+const HEADROOM_FACTOR: usize = 4;
+const MAX_HEADROOM_BACKLOG: Duration = Duration::from_millis(50);
 /// During overload, the work that waits for the cores. Teams without a backlog pass it, so the others
 /// wait several times as long.
 const OVERLOAD_SIGNING_BACKLOG: Duration = Duration::from_millis(30);
@@ -65,8 +70,12 @@ pub(super) struct Submissions {
     mean_request_bytes: usize,
     /// Whether a caller has left a request in this queue, or in that of the cores, since the last check.
     pub has_abandoned_request: bool,
-    /// When the ledger was last found stalled.
-    stalled_at: Duration,
+    /// Whether [`HEADROOM_FACTOR`] applies until the next answer or stall.
+    has_headroom: bool,
+    /// When a batch last left room in the window, without that factor.
+    unfilled_at: Duration,
+    /// When the backlog of the ledger's last stall has expired. Until then the window reopens gradually.
+    stall_expires_at: Duration,
     pub held: HeldRequests,
     admin_queue: AdminQueue,
     /// Unanswered submissions by sequence number.
@@ -111,7 +120,9 @@ impl Submissions {
             has_light_request: false,
             mean_request_bytes: 0,
             has_abandoned_request: false,
-            stalled_at: Duration::ZERO,
+            has_headroom: false,
+            unfilled_at: Duration::ZERO,
+            stall_expires_at: Duration::ZERO,
             held: HeldRequests::default(),
             admin_queue: AdminQueue::default(),
             in_flight: BTreeMap::new(),
@@ -169,16 +180,17 @@ impl Submissions {
         let window = &self.stage.window;
         let share =
             (window.get_limit() / BATCHES_PER_WINDOW).clamp(MIN_WINDOW_BYTES, MAX_BATCH_BYTES);
-        if window.get_available() < MIN_WINDOW_BYTES / 2 {
-            0
-        } else {
-            window.get_available().min(share)
-        }
+        let factor = if self.has_headroom { HEADROOM_FACTOR } else { 1 };
+        let available_bytes = (factor * window.get_limit()).saturating_sub(window.get_in_flight());
+        if available_bytes < MIN_WINDOW_BYTES / 2 { 0 } else { available_bytes.min(share) }
     }
 
     /// `backlog` is the part of the delay that less load would remove. The target allows half of the
     /// other part for it, so without a backlog the window grows by half per round trip.
     fn record_answer(&mut self, now: Duration, permit: Permit, backlog: Duration) {
+        self.has_headroom = backlog < MAX_HEADROOM_BACKLOG
+            && permit.get_sent_at() <= self.unfilled_at
+            && now >= self.stall_expires_at;
         let base_delay = now.saturating_sub(permit.get_sent_at() + backlog);
         let target_delay = (base_delay * 3 / 2).clamp(CONGESTION_DELAY, MAX_TARGET_DELAY);
         self.stage.window.complete_with_target(now, permit, target_delay);
@@ -265,6 +277,10 @@ impl Core {
                 return;
             };
             let permit = self.submissions.stage.window.acquire(now, count_bytes(&requests));
+            let window = &self.submissions.stage.window;
+            if window.get_available() >= window.get_limit() / BATCHES_PER_WINDOW {
+                self.submissions.unfilled_at = now;
+            }
             self.submissions
                 .add_payload(Payload::Sign { requests, fencing_token, permit }, expires_at);
             self.submissions.batch_count += 1;
@@ -327,10 +343,11 @@ impl Core {
         let is_reopening = stage.window.detect_stall(now);
         if is_reopening && stage.window.get_limit() == MIN_WINDOW_BYTES {
             self.signing.reset_saturated_rate();
-            self.submissions.stalled_at = now;
+            self.submissions.stall_expires_at = now + LEDGER_TIMEOUT;
+            self.submissions.has_headroom = false;
         }
         // Only a backlog at the ledger ends the reopening, but the stall's own backlog expires.
-        if is_reopening && now < self.submissions.stalled_at + LEDGER_TIMEOUT
+        if is_reopening && now < self.submissions.stall_expires_at
             || self.replicas.get_home().is_none()
             || self.session.get_fencing_token().is_none()
         {

@@ -293,8 +293,12 @@ fn measure_failover(load_percent: usize, election_ms: u64, round_trip_ms: u64) -
     model.capacity = 6 * SIGNER_COUNT;
     // 80 teams, whose shares follow Zipf's law.
     model.choose_team = |index| 81f64.powf((index as f64 * 0.618_034).fract()) as u8;
-    model.run_load(load_percent / 2, 1000);
-    (model.elected_ms, model.round_trip_ms) = (1000 + election_ms, round_trip_ms);
+    // An earlier late answer has fitted the window to the light load.
+    model.round_trip_ms = 260;
+    model.run_load(load_percent / 2, 20);
+    model.round_trip_ms = round_trip_ms;
+    model.run_load(load_percent / 2, 980);
+    model.elected_ms = 1000 + election_ms;
     model.run_load(load_percent / 2, HEDGE_DELAY_MS);
     // The lost region's clients repeat their calls of the last 200 ms.
     model.run_load(load_percent * 6, 20);
@@ -303,7 +307,7 @@ fn measure_failover(load_percent: usize, election_ms: u64, round_trip_ms: u64) -
     latencies_ms.max().unwrap()
 }
 
-/// With the rate that a light load shows, the signer would hold requests back that it can sign in time.
+/// With the rate and the window that a light load shows, the signer would hold requests back that it can sign in time.
 /// With turns for the requests behind the backlog, the largest team would wait for its whole drain.
 #[test]
 fn no_call_of_a_failover_waits_longer_than_its_oldest() {
