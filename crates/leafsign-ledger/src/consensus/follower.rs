@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use leafsign_protocol::{Ballot, Mark, ReplicaId, is_mutant};
 
+use super::deferred_appends::Append;
 use super::election::get_next_ballot;
 use super::replication::count_entries;
 use super::{Entry, Message, Raft};
@@ -56,17 +57,35 @@ impl Raft {
         }
     }
 
-    pub(super) fn handle_append(
-        &mut self,
-        now: Duration,
-        ballot: Ballot,
-        stream: u64,
-        previous: Option<Mark>,
-        entries: Vec<Bytes>,
-        unmarked_count: u64,
-    ) {
+    pub(super) fn handle_append(&mut self, now: Duration, append: Append) {
+        if !self.follow_leader(now, append.ballot) {
+            return self.reject_append(append.ballot, append.stream);
+        }
+        if let Some(append) = self.deferred_appends.admit_append(append) {
+            self.accept_append(now, append);
+        }
+    }
+
+    /// While `has_backlog`, the leader's appends wait for [`Self::resume_append`].
+    pub fn set_applier_backlog(&mut self, has_backlog: bool) {
+        self.deferred_appends.has_backlog = has_backlog;
+    }
+
+    /// Handles the oldest deferred append that is due, and returns whether there was one. It is no sign
+    /// that its leader is still alive.
+    pub fn resume_append(&mut self, now: Duration) -> bool {
+        let Some(append) = self.deferred_appends.pop_append() else { return false };
+        if append.ballot == self.vote {
+            self.accept_append(now, append);
+            self.confirm_logged_incarnation();
+        }
+        true
+    }
+
+    fn accept_append(&mut self, now: Duration, append: Append) {
+        let Append { ballot, stream, previous, entries, unmarked_count } = append;
         let count = count_entries(previous).saturating_add(entries.len() as u64);
-        if !self.follow_leader(now, ballot) || self.append_entries(previous, entries).is_none() {
+        if self.append_entries(previous, entries).is_none() {
             return self.reject_append(ballot, stream);
         }
         match self.replacement.is_empty() {
@@ -87,7 +106,11 @@ impl Raft {
     ) {
         // Another follower's vote may have made this replica a candidate already.
         let is_current = [ballot, get_next_ballot(ballot, self.id)].contains(&self.vote);
-        if is_current && !self.is_leader() && ballot.leader.slot != self.id.slot {
+        if is_current
+            && !self.is_leader()
+            && ballot.leader.slot != self.id.slot
+            && !self.deferred_appends.has_backlog
+        {
             self.append_entries(previous, entries);
             self.count_quorum();
         }

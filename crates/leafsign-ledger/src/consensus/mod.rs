@@ -14,6 +14,7 @@
 mod acknowledgements;
 mod commit;
 mod confirmation;
+mod deferred_appends;
 mod election;
 mod entry;
 mod follower;
@@ -43,6 +44,7 @@ use serde::{Deserialize, Serialize};
 
 use self::acknowledgements::Acknowledgements;
 pub use self::confirmation::{Confirmation, is_confirmed_quorum};
+use self::deferred_appends::{Append, DeferredAppends};
 use self::election::{Election, ReceivedVote};
 pub use self::entry::Entry;
 pub use self::incarnation::Incarnation;
@@ -96,6 +98,7 @@ pub struct Raft {
     commit_count: u64,
     /// The leader's entries from the first that conflicts with the log, until they reach its ballot.
     replacement: Vec<Entry>,
+    deferred_appends: DeferredAppends,
     acknowledgements: Acknowledgements,
     mark_limit: MarkLimit,
     election: Election,
@@ -248,6 +251,7 @@ impl Raft {
             durable_count: log.get_next_index(),
             commit_count: logged_commits.fold(log.get_first_index(), u64::max),
             replacement: Vec::new(),
+            deferred_appends: DeferredAppends::default(),
             acknowledgements: Acknowledgements::default(),
             mark_limit: MarkLimit::default(),
             election: Election::new(id, now),
@@ -353,7 +357,8 @@ impl Raft {
                 self.handle_relayed_heartbeat(now, ballot, sequence)
             }
             Message::Append { ballot, stream, previous, entries, unmarked_count } => {
-                self.handle_append(now, ballot, stream, previous, entries, unmarked_count)
+                let append = Append { ballot, stream, previous, entries, unmarked_count };
+                self.handle_append(now, append)
             }
             Message::SharedAppend(append) => {
                 let own_append = self.forward_append(*append);

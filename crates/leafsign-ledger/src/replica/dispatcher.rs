@@ -12,8 +12,8 @@ use crate::consensus::{Entry, Log};
 
 /// Bytes of entries in one task of the applier, so that the leader's lookups run between tasks.
 const MAX_APPLY_BYTES: usize = MAX_ENTRY_BYTES / 2;
-/// A follower drops appends while more entries, or more bytes, wait for its applier.
-const MAX_UNAPPLIED_COUNT: u64 = 4096;
+/// A follower defers appends while more entries, or more bytes, wait for its applier.
+pub const MAX_UNAPPLIED_COUNT: u64 = 4096;
 pub const MAX_UNAPPLIED_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Debug)]

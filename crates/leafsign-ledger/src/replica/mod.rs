@@ -337,6 +337,7 @@ impl Replica {
             self.process_consensus(actions);
             self.measure_backlog();
             self.dispatch_committed_entries(actions);
+            self.resume_appends(actions);
         }
         if self.timers.restart_if_due(Timer::Maintenance, now, MAINTENANCE_INTERVAL) {
             self.run_maintenance(actions);

@@ -59,7 +59,8 @@ impl Replica {
             _ if clock_offset_ms.is_some() => {}
             PeerMessage::Status(_) => {}
             PeerMessage::Consensus(message) | PeerMessage::ConsensusVote(message) => {
-                if self.is_replicating() && !(is_data && self.dispatcher.is_backlogged()) {
+                if self.is_replicating() {
+                    self.raft.set_applier_backlog(self.dispatcher.is_backlogged());
                     self.raft.handle_message(now, sender, message);
                 }
             }
@@ -88,6 +89,18 @@ impl Replica {
                 self.store_leaf_hashes(slice, leaf_hashes, actions)
             }
             PeerMessage::CopyReply(frame) => self.handle_copy_reply(frame, actions),
+        }
+    }
+
+    /// Logs the appends that have waited for the applier, until it has a backlog again.
+    pub(super) fn resume_appends(&mut self, actions: &mut Vec<Action>) {
+        loop {
+            self.raft.set_applier_backlog(self.dispatcher.is_backlogged());
+            if !self.raft.resume_append(self.now.monotonic) {
+                return;
+            }
+            self.process_consensus(actions);
+            self.dispatch_committed_entries(actions);
         }
     }
 

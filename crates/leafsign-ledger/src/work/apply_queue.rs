@@ -13,6 +13,8 @@ const MAX_OVERTAKEN_COUNT: usize = 8;
 ///
 /// The other three overtake waiting entries, and no other task. They then see the state that they
 /// would have seen if those entries had been committed later.
+///
+/// A status overtakes any backlog, since a lagging replica must still be observable.
 #[derive(Debug, Default)]
 pub struct ApplyQueue {
     tasks: VecDeque<ApplyTask>,
@@ -26,6 +28,9 @@ impl ApplyQueue {
     }
 
     pub fn push_task(&mut self, task: ApplyTask) {
+        if matches!(task, ApplyTask::Read(Read::Status { .. })) {
+            return self.tasks.insert(self.ordered_count, task);
+        }
         let overtakes_entries = matches!(
             task,
             ApplyTask::LookUp { .. } | ApplyTask::Read(Read::Tree { .. } | Read::Leaves { .. })
