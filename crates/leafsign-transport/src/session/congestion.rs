@@ -6,7 +6,8 @@
 //! delivered. That empties the queue if it is the channel's own.
 //!
 //! The log ignores a queue that this does not empty, since TCP flows that fill it ignore it too.
-//! Bulk yields to any queue; and where one overflows, it follows CUBIC's curve (RFC 9438).
+//! Bulk yields to any queue, down to its [`ShareFloor`]. Where a short queue overflows, it follows
+//! CUBIC's curve (RFC 9438).
 
 use std::time::Duration;
 
@@ -14,9 +15,9 @@ use leafsign_protocol::Priority;
 
 use super::erasure::MAX_BLOCK_TIME;
 use super::loss_tolerance::{LossTolerance, LossVerdict, RoundCounts, TOLERATED_BURST_COUNT};
+use super::share_floor::{MIN_WINDOW_LEN, RoundOutcome, ShareFloor};
 use super::timing::{IDLE_INTERVAL, KEEPALIVE_INTERVAL, MAX_ACK_DELAY, VERDICT_LIFETIME};
 
-const MIN_WINDOW_LEN: f64 = 2400.0;
 const MAX_WINDOW_LEN: f64 = (32 << 20) as f64;
 /// A round has at least this many round-trip samples, so that one late wake-up is no congestion.
 const MIN_SAMPLE_COUNT: u32 = 3;
@@ -86,6 +87,7 @@ pub struct Controller {
     short_queue_time: Option<Duration>,
     /// The time of the latest overflow, and the window at which growth then pauses.
     overflow: Option<(Duration, f64)>,
+    share_floor: ShareFloor,
 }
 
 /// The round trip that one acknowledgement measures.
@@ -106,6 +108,8 @@ pub struct Feedback {
     pub has_foreground_loss: bool,
     /// Whether frames wait for the window.
     pub has_backlog: bool,
+    /// Whether frames of the log wait. Only bulk reads it.
+    pub has_foreground_backlog: bool,
 }
 
 /// How many of a round's samples show a delay above [`MIN_OVERFLOW_DELAY`] and the jitter.
@@ -124,6 +128,7 @@ struct Round {
     sample_count: u32,
     queued_sample_count: u32,
     total_delay: Duration,
+    total_round_trip: Duration,
     min_round_trip: Duration,
     total: Feedback,
     /// Bytes per second since `start_time`.
@@ -159,6 +164,7 @@ impl Controller {
             random_loss: 0.0,
             short_queue_time: None,
             overflow: None,
+            share_floor: ShareFloor::default(),
         }
     }
 
@@ -263,7 +269,24 @@ impl Controller {
             }
         };
         let max_len = self.update_ceiling(sample.now, &round);
-        self.window_len = window_len.min(max_len).max(MIN_WINDOW_LEN);
+        self.window_len = window_len.min(max_len);
+        if self.is_background {
+            let must_yield =
+                round.total.has_foreground_backlog || !matches!(verdict, LossVerdict::Tolerated);
+            let outcome = RoundOutcome {
+                now: sample.now,
+                min_round_trip: round.min_round_trip,
+                base_round_trip: self.base_round_trip,
+                mean_round_trip: round.total_round_trip / round.sample_count,
+                sent_count: counts.sent_count,
+                lost_count,
+                target_delay: self.target_delay,
+                has_backlog: round.total.has_backlog,
+                max_len: if must_yield { self.window_len } else { max_len },
+            };
+            self.window_len = self.share_floor.choose_window(&outcome, self.window_len);
+        }
+        self.window_len = self.window_len.max(MIN_WINDOW_LEN);
     }
 
     /// Adds an acknowledgement to the current round, and returns the round if that ends it.
@@ -274,19 +297,26 @@ impl Controller {
             sample_count: 0,
             queued_sample_count: 0,
             total_delay: Duration::ZERO,
+            total_round_trip: Duration::ZERO,
             min_round_trip: round_trip,
-            total: Feedback { has_backlog: true, ..Feedback::default() },
+            total: Feedback {
+                has_backlog: true,
+                has_foreground_backlog: true,
+                ..Feedback::default()
+            },
             delivery_rate: 0.0,
         });
         round.sample_count += 1;
         let delay = round_trip.saturating_sub(base_round_trip);
         round.queued_sample_count += u32::from(delay >= MIN_OVERFLOW_DELAY.max(2 * self.jitter));
         round.total_delay += delay.min(MAX_JITTER);
+        round.total_round_trip += round_trip;
         round.min_round_trip = round.min_round_trip.min(round_trip);
         round.total.delivered_count += feedback.delivered_count;
         round.total.lost_count += feedback.lost_count;
         round.total.has_foreground_loss |= feedback.has_foreground_loss;
         round.total.has_backlog &= feedback.has_backlog;
+        round.total.has_foreground_backlog &= feedback.has_foreground_backlog;
         if now > round.start_time {
             round.total.delivered_len += feedback.delivered_len;
             let duration = now - round.start_time;

@@ -13,6 +13,7 @@ mod loss_tolerance;
 mod receiver;
 mod route;
 mod sender;
+mod share_floor;
 mod stream_path;
 #[cfg(test)]
 mod tests;
@@ -27,7 +28,7 @@ use bytes::Bytes;
 use leafsign_protocol::Priority;
 use leafsign_protocol::links::{Measurements, Path};
 
-use self::congestion::Sample;
+use self::congestion::{Feedback, Sample};
 use self::datagram_path::{DatagramPath, Probing, Urgency};
 use self::receiver::Receiver;
 use self::route::{Health, NEAR_ROUND_TRIP, Route};
@@ -400,11 +401,14 @@ impl Session {
         let Some((round_trip, counts)) = self.datagrams.handle_ack(now, ack) else { return };
         let sample = create_sample(now, round_trip, &self.datagrams.round_trips);
         let send_time = Duration::from_micros(ack.packet_number);
-        let (mut delivered_len, mut has_loss) = (0, false);
+        let (mut delivered_len, mut has_foreground_loss) = (0, false);
+        let has_foreground_backlog = self.senders[LOG].has_backlog();
         for (sender, ranges) in self.senders.iter_mut().zip(&ack.transmissions) {
-            let outcome = sender.handle_packet_ack(sample, send_time, ranges, has_loss);
+            let feedback =
+                Feedback { has_foreground_loss, has_foreground_backlog, ..Feedback::default() };
+            let outcome = sender.handle_packet_ack(sample, send_time, ranges, feedback);
             delivered_len += outcome.delivered_len;
-            has_loss |= outcome.has_loss;
+            has_foreground_loss |= outcome.has_loss;
             if outcome.max_suspect_len > ack.max_packet_len.max(MIN_PACKET_LEN - MAX_HEADER_LEN) {
                 self.datagrams.reduce_packet_len(now);
             }
@@ -432,8 +436,9 @@ impl Session {
         let Some(round_trip) = stream.handle_ack(now, ack, on_delivery)? else { return Ok(()) };
         let sample = create_sample(now, round_trip, &stream.round_trips);
         let base_round_trip = stream.round_trips.get_base();
+        let has_foreground_backlog = self.senders[LOG].has_backlog();
         for (sender, len) in self.senders.iter_mut().zip(lens).filter(|(_, len)| *len > 0) {
-            sender.handle_stream_ack(sample, len);
+            sender.handle_stream_ack(sample, len, has_foreground_backlog);
         }
         if !self.uses_datagrams() {
             self.update_health(now, lens.iter().sum());

@@ -93,7 +93,7 @@ impl Sender {
         !self.in_flight.is_empty()
     }
 
-    fn has_backlog(&self) -> bool {
+    pub fn has_backlog(&self) -> bool {
         !self.lost.is_empty() || self.frames.get_queued_len() > 0
     }
 
@@ -224,16 +224,15 @@ impl Sender {
     }
 
     /// Applies an acknowledgement of `ranges`. The latest packet that the peer had received was sent
-    /// at `send_time`.
+    /// at `send_time`. `feedback` describes the higher priorities.
     pub fn handle_packet_ack(
         &mut self,
         sample: Sample,
         send_time: Duration,
         ranges: &[Range<u64>],
-        has_foreground_loss: bool,
+        mut feedback: Feedback,
     ) -> AckOutcome {
         self.controller.record_wait(sample.now, self.in_flight_len);
-        let mut feedback = Feedback { has_foreground_loss, ..Feedback::default() };
         let mut max_suspect_len = 0;
         let mut ranges = ranges.iter().peekable();
         for (number, slot) in (self.first_transmission..).zip(&mut self.in_flight) {
@@ -274,10 +273,23 @@ impl Sender {
     }
 
     /// Records that the stream has delivered `delivered_len` bytes.
-    pub fn handle_stream_ack(&mut self, sample: Sample, delivered_len: usize) {
+    pub fn handle_stream_ack(
+        &mut self,
+        sample: Sample,
+        delivered_len: usize,
+        has_foreground_backlog: bool,
+    ) {
         self.controller.record_wait(sample.now, self.in_flight_len);
         self.in_flight_len -= delivered_len;
-        let feedback = Feedback { delivered_count: 1, delivered_len, ..Feedback::default() };
+        // Only bulk has a window on the stream.
+        let has_backlog = self.priority == Priority::Bulk && self.has_backlog();
+        let feedback = Feedback {
+            delivered_count: 1,
+            delivered_len,
+            has_backlog,
+            has_foreground_backlog,
+            ..Feedback::default()
+        };
         self.controller.record_ack(sample, &feedback);
     }
 

@@ -18,8 +18,8 @@ pub struct Harness {
     pub conditions: Conditions,
     /// The client, then the server.
     pub ends: [End; 2],
-    /// A download from the client's side, which shares the bottleneck.
-    pub other_flow: Option<TcpFlow>,
+    /// Downloads from the client's side, which share the bottleneck.
+    pub other_flows: Vec<TcpFlow>,
     pub other_flow_byte_count: usize,
     /// The first error of a session, after [`Self::revert_end`]. Before that, an error panics.
     pub failure: Option<io::Error>,
@@ -71,7 +71,7 @@ impl Harness {
             now: Duration::ZERO,
             conditions,
             ends,
-            other_flow: None,
+            other_flows: Vec::new(),
             other_flow_byte_count: 0,
             failure: None,
             is_reverted: false,
@@ -116,7 +116,7 @@ impl Harness {
                     self.failure = self.run_end(0).and_then(|()| self.run_end(1)).err();
                     assert!(self.is_reverted || self.failure.is_none(), "{:?}", self.failure);
                 }
-                self.run_other_flow();
+                self.run_other_flows();
             }
         }
     }
@@ -137,6 +137,11 @@ impl Harness {
             self.run_load(1, Load([0; 3]));
         }
         panic!("frames are missing after {timeout_ms} ms");
+    }
+
+    /// Lets two harnesses share the client's bottleneck.
+    pub fn swap_bottleneck(&mut self, other: &mut Self) {
+        std::mem::swap(&mut self.ends[0].bottleneck, &mut other.ends[0].bottleneck);
     }
 
     fn run_end(&mut self, index: usize) -> io::Result<()> {
@@ -189,14 +194,15 @@ impl Harness {
         Ok(())
     }
 
-    fn run_other_flow(&mut self) {
-        let Some(flow) = &mut self.other_flow else { return };
-        if flow.is_writable() {
-            flow.write_bytes(&[0; 16 << 10]);
-        }
-        flow.send_segments(self.now, &self.conditions, &mut self.ends[0].bottleneck);
-        while let Some(bytes) = flow.read_segment(self.now) {
-            self.other_flow_byte_count += bytes.len();
+    fn run_other_flows(&mut self) {
+        for flow in &mut self.other_flows {
+            if flow.is_writable() {
+                flow.write_bytes(&[0; 16 << 10]);
+            }
+            flow.send_segments(self.now, &self.conditions, &mut self.ends[0].bottleneck);
+            while let Some(bytes) = flow.read_segment(self.now) {
+                self.other_flow_byte_count += bytes.len();
+            }
         }
     }
 }

@@ -5,6 +5,7 @@ mod network;
 mod packets;
 mod paths;
 mod reverts;
+mod shares;
 
 use leafsign_protocol::Priority::{Bulk, Control, Log};
 

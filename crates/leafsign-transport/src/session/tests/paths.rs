@@ -187,7 +187,7 @@ fn log_keeps_its_rate_beside_a_tcp_flow_that_fills_a_long_queue() {
             let conditions =
                 Conditions { bandwidth, loss: 0.001, ..Conditions::new(round_trip_ms) };
             let mut harness = Harness::start(conditions, lead_ms.into());
-            harness.other_flow = Some(TcpFlow::default());
+            harness.other_flows.push(TcpFlow::default());
             harness.run_load(lead_ms, IDLE);
             assert_at_most(measure_longest_delay(&mut harness, 8000, WEEKDAY), 1500 * MS);
             for _ in 0..duration_ms {
@@ -205,7 +205,7 @@ fn bulk_leaves_a_tcp_flow_its_share_of_a_short_queue() {
             Conditions { bandwidth, max_queue_time: 5 * MS, ..Conditions::new(round_trip_ms) };
         let (mut harness, load) = (Harness::start(conditions, 26), Load([0, 0, 20_000_000]));
         harness.run_load(5000, load);
-        harness.other_flow = Some(TcpFlow::default());
+        harness.other_flows.push(TcpFlow::default());
         assert_at_most(0.1 * bandwidth, measure_bulk_rate(&mut harness, 40, load));
         assert_at_most(0.25 * bandwidth, harness.other_flow_byte_count as f64 / 40.0);
     }
