@@ -517,6 +517,22 @@ pub struct ReplicaStatus {
     /// The keys whose request filters it is still building after its start. Their requests read the disk.
     #[serde(default)]
     pub unfiltered_key_count: Appended<u64>,
+    /// `None` from wire version 6, and before cluster version 5.
+    #[serde(default)]
+    pub leaf_hashes: Appended<Option<LeafHashStatus>>,
+}
+
+/// What a replica lacks of the leaf hashes of the trees that are built and not spent.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LeafHashStatus {
+    Unreviewed,
+    Reviewed {
+        /// The trees without a file.
+        missing_tree_count: u64,
+        /// The missing slices for which it has not asked every peer yet.
+        pending_slice_count: u64,
+    },
 }
 
 /// A replica's copy of a peer's archive.

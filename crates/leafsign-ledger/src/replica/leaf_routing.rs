@@ -1,21 +1,28 @@
 //! Routes the events of the leaf hashes outside the archive.
 
 use bytes::Bytes;
+use leafsign_protocol::operator::LeafHashStatus;
 use leafsign_protocol::{Priority, Slot, TreeId};
 
+use super::maintenance::ArchiveVersion;
 use super::messages::PeerMessage;
 use super::{Action, Replica};
 use crate::state::SliceId;
 use crate::work::{ApplyTask, LeafOutput, LeafTask, Read, Task};
 
 impl Replica {
-    /// Starts the review and the check that are due.
+    /// Starts the review, the check and the fetches that are due.
     pub(super) fn poll_leaf_hashes(&mut self, actions: &mut Vec<Action>) {
         if !self.is_replicating() || !self.summary.header.has_version_5() {
             return;
         }
-        let archive_len = self.summary.archive_len;
-        let review = self.leaf_reviews.start_review(self.now.monotonic, archive_len);
+        let (now, archive_len) = (self.now.monotonic, self.summary.archive_len);
+        let peers = self.peers.list_repair_sources(now);
+        self.leaf_reviews.update_sources(self.get_archive_version(), &peers);
+        for (peer, slice) in self.leaf_reviews.fetches.take_requests(now, &peers) {
+            self.send_to_peer(peer, Priority::Log, PeerMessage::FetchLeafHashes(slice), actions);
+        }
+        let review = self.leaf_reviews.start_task(now, archive_len);
         let check = self.get_leader().and_then(|leader| leader.start_leaf_check(archive_len));
         for task in review.into_iter().chain(check) {
             self.jobs.add_job(task.get_queue_kind());
@@ -30,23 +37,15 @@ impl Replica {
                     leader.finish_leaf_check(checks);
                 }
             }
-            LeafOutput::Reviewed { missing, next_cursor } => {
-                let now = self.now.monotonic;
-                let peers = self.peers.list_repair_sources(now);
-                for (peer, slice) in
-                    self.leaf_reviews.finish_review(now, (missing, next_cursor), &peers)
-                {
-                    let message = PeerMessage::FetchLeafHashes(slice);
-                    self.send_to_peer(peer, Priority::Log, message, actions);
-                }
+            LeafOutput::Reviewed(review) => {
+                self.leaf_reviews.finish_review(self.now.monotonic, review)
             }
+            LeafOutput::Verified { missing } => self.leaf_reviews.finish_verification(missing),
             LeafOutput::ReviewedTree { missing } => {
-                for peer in self.peers.list_repair_sources(self.now.monotonic) {
-                    for slice in &missing {
-                        let message = PeerMessage::FetchLeafHashes(*slice);
-                        self.send_to_peer(peer, Priority::Log, message, actions);
-                    }
-                }
+                self.leaf_reviews.fetches.add_urgent_slices(missing)
+            }
+            LeafOutput::Received { peer, slice, is_stored } => {
+                self.leaf_reviews.fetches.finish_request(self.now.monotonic, peer, slice, is_stored)
             }
             LeafOutput::Read { peer, slice, leaf_hashes } => {
                 let message = PeerMessage::LeafHashes { slice, leaf_hashes };
@@ -56,8 +55,16 @@ impl Replica {
         self.poll_leaf_hashes(actions);
     }
 
-    /// Asks every peer for the missing hashes of a tree for which a signer waits. A pass can take half an
-    /// hour to reach that tree.
+    pub(super) fn describe_leaf_hashes(&self) -> Option<LeafHashStatus> {
+        let has_files = self.summary.header.has_version_5();
+        has_files.then(|| self.leaf_reviews.get_status(self.get_archive_version()))
+    }
+
+    fn get_archive_version(&self) -> ArchiveVersion {
+        ArchiveVersion { install_count: self.summary.install_count, is_partial: self.is_partial() }
+    }
+
+    /// Fetches the missing hashes of a tree for which a signer waits, before those of a pass.
     pub(super) fn fetch_awaited_tree(&mut self, tree_id: TreeId, actions: &mut Vec<Action>) {
         if let Some(task) = self.leaf_reviews.request_fetch(self.now.monotonic, tree_id) {
             self.start_read(Read::LeafHashes(task.into()), actions);
@@ -75,17 +82,18 @@ impl Replica {
 
     pub(super) fn store_leaf_hashes(
         &mut self,
+        peer: Slot,
         slice: SliceId,
         leaf_hashes: Bytes,
         actions: &mut Vec<Action>,
     ) {
-        self.leaf_reviews.record_reply(slice);
-        if !leaf_hashes.is_empty() {
-            self.start_read(
-                Read::LeafHashes(LeafTask::Store { slice, leaf_hashes }.into()),
-                actions,
-            );
+        if leaf_hashes.is_empty() {
+            let output = LeafOutput::Received { peer, slice, is_stored: false };
+            return self.handle_leaf_output(output, actions);
         }
-        self.poll_leaf_hashes(actions);
+        self.start_read(
+            Read::LeafHashes(LeafTask::Store { peer, slice, leaf_hashes }.into()),
+            actions,
+        );
     }
 }

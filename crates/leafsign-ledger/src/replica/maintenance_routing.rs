@@ -154,7 +154,7 @@ impl Replica {
         for tree_id in self.scrub.poll_tree_checks(self.now.monotonic) {
             let sources = self.peers.list_repair_sources(self.now.monotonic);
             let has_loss = self.scrub.has_only_lost_records(&sources)
-                || (!self.scrub.has_damage() && self.leaf_reviews.has_lost_slice(sources.len()));
+                || (!self.scrub.has_damage() && self.leaf_reviews.has_lost_slice());
             if !self.list_missing_replicas().is_empty() || !has_loss {
                 return;
             }

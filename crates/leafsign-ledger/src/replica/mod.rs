@@ -274,6 +274,7 @@ impl Replica {
             Input::LinkReset(slot) => {
                 self.proposals.handle_link_reset(slot);
                 self.history_copy.handle_link_reset(now.monotonic, slot);
+                self.leaf_reviews.fetches.repeat_requests(|peer| peer == slot);
             }
             Input::Store(response) => {
                 self.stores.get_objects().handle_response(now.monotonic, response)

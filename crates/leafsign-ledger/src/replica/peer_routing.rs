@@ -86,7 +86,7 @@ impl Replica {
             }
             PeerMessage::FetchLeafHashes(slice) => self.read_leaf_hashes(from, slice, actions),
             PeerMessage::LeafHashes { slice, leaf_hashes } => {
-                self.store_leaf_hashes(slice, leaf_hashes, actions)
+                self.store_leaf_hashes(from, slice, leaf_hashes, actions)
             }
             PeerMessage::CopyReply(frame) => self.handle_copy_reply(frame, actions),
         }

@@ -283,6 +283,12 @@ impl Key {
         first_leaf..first_leaf + self.get_tree_len()
     }
 
+    /// Returns whether a new request can still get a leaf of this tree.
+    pub fn has_unspent_leaf(&self, tree_index: u32) -> bool {
+        let leaves = self.get_tree_leaves(tree_index);
+        (leaves.end > self.leaves.frontier || self.leaves.has_unspent(leaves)) && !self.is_retired()
+    }
+
     /// Only a lower tree that the frontier has reached, and that has an unspent leaf, can be skipped.
     pub fn can_skip_tree(&self, tree_index: u32) -> bool {
         let leaves = self.get_tree_leaves(tree_index);

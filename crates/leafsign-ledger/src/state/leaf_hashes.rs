@@ -114,9 +114,7 @@ impl LedgerState {
         let Some(&key_index) = self.key_ids.get(&key_id) else { return false };
         let (key, mask) =
             (self.get_key(key_index), self.leaf_hashes.get_mask(key_index, tree_index));
-        let leaves = key.get_tree_leaves(tree_index);
-        let is_spent = leaves.end <= key.leaves.frontier && !key.leaves.has_unspent(leaves);
-        mask == 0 && (is_spent || key.is_retired())
+        mask == 0 && !key.has_unspent_leaf(tree_index)
     }
 
     pub fn get_slice_leaves(&self, slice: SliceId) -> Range<u64> {

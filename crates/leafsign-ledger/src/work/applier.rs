@@ -591,8 +591,8 @@ impl Read {
     /// Returns the output of a job whose state has been replaced. The next review waits for one.
     fn create_empty_output(&self) -> JobOutput {
         match self {
-            Self::LeafHashes(task) if matches!(**task, LeafTask::Review { .. }) => {
-                JobOutput::Leaves(LeafOutput::Reviewed { missing: Vec::new(), next_cursor: None })
+            Self::LeafHashes(task) if matches!(**task, LeafTask::Verify(_)) => {
+                JobOutput::Leaves(LeafOutput::Verified { missing: Vec::new() })
             }
             _ => JobOutput::None,
         }

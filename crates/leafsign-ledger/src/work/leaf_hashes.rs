@@ -9,7 +9,8 @@ use leafsign_protocol::{Slot, TreeId, encode, is_mutant};
 use rayon::prelude::*;
 
 use super::jobs::{Job, JobContext, JobOutput, JobQueueKind};
-use super::leaf_output::{LeafOutput, SliceCheck};
+use super::leaf_output::{LeafOutput, MissingSlice, SliceCheck};
+use super::leaf_review::{list_needed_slices, review_files};
 use super::slice_reader::SliceReader;
 use super::stored_tree::StoredTree;
 use super::tree_source::TreeSource;
@@ -20,8 +21,6 @@ use crate::state::{KeyIndex, LeafHashes, LedgerState, SliceId, SliceLayout, Tree
 const MAX_CHECKED_LEAF_COUNT: u64 = 4096;
 /// An unusable slice is not computed. It counts as this many leaves, which bounds the entry that releases it.
 const UNUSABLE_SLICE_COST: u64 = 16;
-/// One review reads or asks for the slices of about one default tree, which have 1 MiB.
-const MAX_REVIEWED_SLICE_COUNT: usize = 8;
 
 #[derive(Debug)]
 #[cfg_attr(feature = "simulation", derive(Clone))]
@@ -34,24 +33,27 @@ pub enum LeafTask {
         postponed: BTreeSet<SliceId>,
         is_idle: bool,
     },
-    /// Finds the next unchecked slices from `cursor` on that this replica lacks. The first review of a pass
-    /// also removes the files of the released trees.
-    Review { cursor: (KeyIndex, u32) },
-    /// Finds the unchecked slices of one tree that this replica lacks.
+    /// Lists the slices that this replica may lack, and removes the files of the released trees.
+    Review,
+    /// Finds those of these slices that the files lack.
+    Verify(Vec<MissingSlice>),
+    /// Finds the slices of one tree that this replica lacks.
     ReviewTree(TreeId),
     /// Reads a slice for a peer.
     Read { peer: Slot, slice: SliceId },
     /// Writes a peer's slice, if it has the committed roots.
-    Store { slice: SliceId, leaf_hashes: Bytes },
+    Store { peer: Slot, slice: SliceId, leaf_hashes: Bytes },
 }
 
 impl LeafTask {
     pub fn get_queue_kind(&self) -> JobQueueKind {
         match self {
             Self::Check { .. } => JobQueueKind::Idle,
-            Self::Review { .. } | Self::ReviewTree(_) | Self::Read { .. } | Self::Store { .. } => {
-                JobQueueKind::Export
-            }
+            Self::Review
+            | Self::Verify(_)
+            | Self::ReviewTree(_)
+            | Self::Read { .. }
+            | Self::Store { .. } => JobQueueKind::Export,
         }
     }
 
@@ -71,15 +73,23 @@ impl LeafTask {
                         .map(|it| Ok((it, check_slice(&state, context, it, is_idle)?)));
                     LeafOutput::Checked(checks.collect::<Result<_, ReplicaError>>()?)
                 }
-                Self::Review { cursor } => review_files(&state, context, cursor)?,
-                Self::ReviewTree(tree_id) => review_tree(&state, context, tree_id)?,
+                Self::Review => LeafOutput::Reviewed(review_files(&state, &context.leaf_files)?),
+                Self::Verify(slices) => {
+                    LeafOutput::Verified { missing: select_missing(&state, context, slices)? }
+                }
+                Self::ReviewTree(TreeId { key_id, tree_index }) => {
+                    let key_index = state.key_ids.get(&key_id);
+                    let slices = key_index.map(|it| list_needed_slices(&state, *it, tree_index));
+                    let missing = select_missing(&state, context, slices.unwrap_or_default())?;
+                    LeafOutput::ReviewedTree { missing }
+                }
                 Self::Read { peer, slice } => {
                     let leaf_hashes = read_file(&state, context, slice)?.unwrap_or_default();
                     LeafOutput::Read { peer, slice, leaf_hashes: leaf_hashes.into() }
                 }
-                Self::Store { slice, leaf_hashes } => {
-                    store_slice(&state, context, slice, leaf_hashes)?;
-                    return Ok(JobOutput::None);
+                Self::Store { peer, slice, leaf_hashes } => {
+                    let is_stored = store_slice(&state, context, slice, leaf_hashes)?;
+                    LeafOutput::Received { peer, slice, is_stored }
                 }
             }))
         })
@@ -202,53 +212,16 @@ fn check_slice(
     }
 }
 
-fn review_files(
+fn select_missing(
     state: &LedgerState,
     context: &JobContext,
-    mut cursor: (KeyIndex, u32),
-) -> Result<LeafOutput, ReplicaError> {
-    let files = &context.leaf_files;
-    if cursor == Default::default() {
-        let mut released = files.list_trees().into_iter().filter(|it| state.is_tree_released(*it));
-        released.try_for_each(|tree_id| files.remove_tree(tree_id))?;
-    }
-    let (mut missing, mut read_count) = (Vec::new(), 0);
-    while read_count < MAX_REVIEWED_SLICE_COUNT {
-        let Some(slices) = state.leaf_hashes.find_unchecked(cursor) else {
-            return Ok(LeafOutput::Reviewed { missing, next_cursor: None });
-        };
-        let SliceId { key_index, tree_index, .. } = slices[0];
-        cursor = (key_index, tree_index + 1);
-        let key = state.get_key(key_index);
-        let (tree_id, layout) = (TreeId { key_id: key.identity.id, tree_index }, key.get_layout());
-        let is_intact = |it: &SliceId| {
-            files.is_slice_intact(tree_id, layout.locate_subtrees(it.slice_index).start)
-        };
-        for slice in slices.into_iter().filter(|it| !is_intact(it)) {
-            read_count += 1;
-            missing.extend(read_file(state, context, slice)?.is_none().then_some(slice));
-        }
-    }
-    Ok(LeafOutput::Reviewed { missing, next_cursor: Some(cursor) })
-}
-
-fn review_tree(
-    state: &LedgerState,
-    context: &JobContext,
-    TreeId { key_id, tree_index }: TreeId,
-) -> Result<LeafOutput, ReplicaError> {
+    slices: Vec<MissingSlice>,
+) -> Result<Vec<MissingSlice>, ReplicaError> {
     let mut missing = Vec::new();
-    let key_index = state.key_ids.get(&key_id).copied();
-    let slices =
-        key_index.and_then(|key_index| state.leaf_hashes.find_unchecked((key_index, tree_index)));
-    for slice in slices.into_iter().flatten() {
-        if (Some(slice.key_index), slice.tree_index) == (key_index, tree_index)
-            && read_file(state, context, slice)?.is_none()
-        {
-            missing.push(slice);
-        }
+    for candidate in slices {
+        missing.extend(read_file(state, context, candidate.slice)?.is_none().then_some(candidate));
     }
-    Ok(LeafOutput::ReviewedTree { missing })
+    Ok(missing)
 }
 
 fn read_file(
@@ -263,12 +236,13 @@ fn read_file(
     Ok(leaf_hashes?.flatten())
 }
 
+/// Returns whether `leaf_hashes` have the committed roots, and were written.
 fn store_slice(
     state: &LedgerState,
     context: &JobContext,
     slice: SliceId,
     leaf_hashes: Bytes,
-) -> Result<(), ReplicaError> {
+) -> Result<bool, ReplicaError> {
     let result = access_slice(state, context, slice, |reader| {
         let (layout, index) = (SliceLayout(reader.secret.params()), slice.slice_index);
         if leaf_hashes.len() == layout.get_nodes_len()
@@ -276,10 +250,11 @@ fn store_slice(
             && received.subtree_roots == reader.read_root_record(index)?
         {
             context.leaf_files.write_slice(&reader.get_address(index)?, &received.leaf_hashes)?;
+            return Ok(true);
         }
-        Ok(())
+        Ok(false)
     });
-    result.map(drop)
+    Ok(result?.unwrap_or(false))
 }
 
 /// Returns `None` if the state lacks `slice`, which a peer may have named, or if a record is damaged.

@@ -24,6 +24,7 @@ mod jobs;
 mod key_rates;
 mod leaf_hashes;
 mod leaf_output;
+mod leaf_review;
 mod log_writer;
 mod lookahead;
 mod prefix;
@@ -54,7 +55,7 @@ pub use self::jobs::{
     TreeCursor, Waiter,
 };
 pub use self::leaf_hashes::LeafTask;
-pub use self::leaf_output::{LeafOutput, SliceCheck};
+pub use self::leaf_output::{FileReview, LeafOutput, MissingSlice, SliceCheck};
 pub use self::log_writer::{LogTask, LogWriter};
 pub use self::lookahead::DecoderSettings;
 pub use self::prefix::{PrefixCheck, PrefixResult, PrefixTask};

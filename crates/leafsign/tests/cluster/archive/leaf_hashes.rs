@@ -70,3 +70,41 @@ fn retired_key_keeps_no_file_and_answers_retries_with_the_same_bytes() {
     cluster.wait_until_ready();
     assert!(sign_numbers(&runtime, &client, TREE_LEN + 100) == signatures);
 }
+
+#[test]
+fn waits_for_the_leaf_hashes_of_a_new_disk_unless_no_replica_has_them() {
+    const TREE_COUNT: usize = 300;
+    let cluster = create_builder().signer_count(1).start();
+    let leaf_count = 32 * (TREE_COUNT + 1);
+    cluster.run_command(
+        format!("key create key --params h10w2/h5w2 --prebuilt-leaves {leaf_count}").split(' '),
+    );
+    let has_all_trees = |node| list_tree_indexes(node).len() >= TREE_COUNT;
+    wait_until("trees are built in advance", || {
+        cluster.ledgers.iter().all(has_all_trees).then_some(())
+    });
+    // A backup causes a checkpoint. After a restart, the log then has none of the hashes.
+    let backup = cluster.directory().join("backup");
+    cluster.run_command(["cluster", "backup", "--output-directory", backup.to_str().unwrap()]);
+    let restart_each = |change_disk: &dyn Fn(&Node)| {
+        for node in &cluster.ledgers {
+            node.kill();
+            change_disk(node);
+            node.start();
+            cluster.run_command(["cluster", "status", "--wait"]);
+            assert!(has_all_trees(node), "{} files", list_tree_indexes(node).len());
+        }
+    };
+    restart_each(&|_| {});
+    restart_each(&Node::wipe_data);
+
+    for node in &cluster.ledgers {
+        node.kill();
+        let paths = std::fs::read_dir(&node.data_dir).unwrap().map(|it| it.unwrap().path());
+        let files =
+            paths.filter(|it| it.file_name().unwrap().to_string_lossy().starts_with("leaves-"));
+        files.for_each(|path| std::fs::remove_file(path).unwrap());
+    }
+    cluster.ledgers.iter().for_each(Node::start);
+    cluster.run_command(["cluster", "status", "--wait"]);
+}

@@ -100,7 +100,10 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         let describe_wait = |it: &Observation| {
             (it.describe_pending_work(target_slots, urls))
                 .or_else(|| it.describe_addition(target_slots))
-                .or_else(|| plan_steps(it).err())
+                .or_else(|| match plan_steps(it).as_deref() {
+                    Ok([Step::RemoveReplica(slot), ..]) => it.describe_leaf_hash_fetch(*slot),
+                    result => result.err().cloned(),
+                })
         };
         let observation = wait_for_cluster(&operator, describe_wait).await?;
         let Some(step) = plan_steps(&observation).map_err(anyhow::Error::msg)?.into_iter().next()

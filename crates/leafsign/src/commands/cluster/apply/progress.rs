@@ -45,6 +45,17 @@ impl Observation {
         self.membership.leaving_slot.map(|slot| format!("{slot} is handing its work over"))
     }
 
+    /// Describes a voter's fetch of leaf hashes, whose source the removal of `slot` could take away.
+    pub fn describe_leaf_hash_fetch(&self, slot: Slot) -> Option<String> {
+        self.find_status(slot)?;
+        let statuses = Vec::from_iter(&self.statuses);
+        let mut voters = statuses
+            .iter()
+            .filter(|it| it.id.slot != slot && it.is_voter && it.catch_up.0.is_none());
+        voters
+            .find_map(|status| super::super::status::leaf_hashes::describe_wait(status, &statuses))
+    }
+
     /// Describes an unfinished move to `target_urls`. The plan replaces one to other stores.
     pub fn describe_move(&self, target_urls: &[String]) -> Option<String> {
         let urls = self.find_destination_urls()?;

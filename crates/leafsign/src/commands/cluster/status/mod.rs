@@ -3,6 +3,7 @@
 mod advice;
 mod archive;
 mod expiry;
+pub(super) mod leaf_hashes;
 mod placement;
 mod sectors;
 mod signers;
@@ -102,6 +103,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode
         !args.wait
             || status.state == State::Ready
                 && archive::describe_missing_filters(&statuses).is_none()
+                && statuses.iter().all(|it| leaf_hashes::describe_wait(it, &statuses).is_none())
     };
     let mut status = ClusterStatus::wait_until(&operator, operator.timeout, is_expected).await;
     let slots = status.replicas.iter().filter_map(|row| Some(row.status.as_ref()?.id.slot));
@@ -316,6 +318,7 @@ pub(super) mod tests {
             pending_move: Default::default(),
             expired_signers: Default::default(),
             unfiltered_key_count: Default::default(),
+            leaf_hashes: Default::default(),
             regions: Default::default(),
             store_min_latencies_us: Default::default(),
         };

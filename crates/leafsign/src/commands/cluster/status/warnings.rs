@@ -60,6 +60,10 @@ pub fn list_warnings(
                  `leafsign cluster init`, and restart it."
             ));
         }
+        if let Some(fetch) = super::leaf_hashes::describe_fetch(status, statuses) {
+            warnings
+                .push(format!("{fetch}. Replace no other replica's disk until it has finished."));
+        }
         if status.is_diverged {
             warnings.push(format!(
                 "the state of {slot} differs from another replica's, so it does not answer."
