@@ -34,6 +34,6 @@ With both, p99 was back below 130 ms within 5 s of the outage's end. Beside othe
 
 **Cost.** A signature in such a tree costs its signer one more leaf computation, as if the tree had not been built in advance.
 
-**What remains.** `cluster status --wait` does not wait for these files, so replacing every disk in quick succession still loses them. That costs the work that was done in advance, and the retries of a wrongly built slice that was not checked yet. For signers of release 0.4.0 the replica still computes.
+**What remains.** [A later fix](bug-leaf-hash-fetches.md) makes `cluster status --wait` wait for these files. For signers of release 0.4.0 the replica still computes.
 
 **Tests.** `leaves_the_missing_hashes_of_an_unchecked_slice_to_the_signer`, `tree_that_cannot_be_certified_yet_is_not_unreadable`, `check_of_a_tree_delays_no_read_and_no_certification`, and the simulator's `signs_with_a_faulty_tree_whose_files_only_the_home_has_lost`.

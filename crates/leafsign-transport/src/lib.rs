@@ -8,7 +8,7 @@
 //! |---|---|---|
 //! | Control | yes | its own queue of 400 ms |
 //! | Log | yes | its own queue of 40 ms |
-//! | Bulk | no | any queue of 10 ms, or an overflow; beside TCP flows, only down to about a third of the link |
+//! | Bulk | no | any queue of 10 ms, or an overflow; beside TCP flows, only down to its share |
 //!
 //! - **Loss.** The packets of each 8 ms get 1 to 6 Reed-Solomon packets, by the measured loss;
 //!   further losses are retransmitted.

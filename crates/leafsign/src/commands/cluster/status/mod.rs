@@ -36,7 +36,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Wait until every replica is ready, votes and has built its request filters, every store is current, and a signer has a session
+    /// Wait until every replica is ready, votes and has its request filters and leaf hashes, every store is current, and a signer has a session
     #[arg(long)]
     wait: bool,
     #[command(flatten)]
