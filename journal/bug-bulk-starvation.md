@@ -26,21 +26,24 @@ So a floor under the window rises in steps until the share is 40%, or the queue 
 | Every failed step halved the floor, and paused the probes | TCP's own growth failed steps, and one run had 0.7 of 25 MB/s | Only a share above 70% does that |
 | The floor always applied | When another link's log started with 8 of 12 MB/s, the probes pushed it into its own congestion control. It then yielded like TCP, and its p99 was up to 1.2 s | The floor needs a delay that lasts. Links drain their own queues sooner. |
 
-**Result and cost.** Ranges of three seeds, 30 s each. The log has 1.2 MB/s, or 0.4 on the slowest TCP row, and its delay is that beyond the path's own.
+**Result and cost.** Ranges of three seeds, over 25 to 30 s after the start. The log has 1.2 MB/s, or 0.4 on the slowest TCP row, and its delay is that beyond the path's own.
 
 | path | bulk before, MB/s | after | each TCP flow after | the log's p99 before, ms | after |
 |---|---|---|---|---|---|
-| 25 MB/s, 80 ms, a queue of 100 ms, 3 flows | 0.4 to 1.0 | 6.6 to 10.6 | 3.9 to 5.3 | 100 | 100 |
-| The same at 140 ms | 0.04 to 0.16 | 4.0 to 9.9 | 4.5 to 6.6 | 100 | 100 |
-| The same at 80 ms, 1 flow | 2.2 to 2.7 | 6.0 to 13.2 | 8.8 to 16.2 | 99 | 100 |
-| 5 MB/s, 80 ms, 3 flows | 0.07 to 0.21 | 1.1 to 1.4 | 0.5 to 0.6 | 100 | 105 to 192 |
-| 2.5 MB/s, 140 ms, a queue of 250 ms, 0.1% loss, 3 flows | 0.05 to 0.16 | 0.50 to 0.65 | 0.33 to 0.37 | 95 to 464 | 493 to 582 |
-| 25 MB/s, 80 ms, 0.1% loss, both hosts stall for up to 60 ms | 0.04 | 7.3 to 13.5 | | 55 | 289 to 485 |
+| 25 MB/s, 80 ms, a queue of 100 ms, 3 flows | 0.4 to 1.0 | 6.6 to 13.7 | 2.8 to 5.3 | 100 | 100 |
+| The same at 140 ms | 0.04 to 0.16 | 9.1 to 11.4 | 3.9 to 4.9 | 100 | 100 |
+| The same at 80 ms, 1 flow | 2.2 to 2.7 | 9.5 to 10.1 | 11.9 to 12.6 | 99 | 99 |
+| 5 MB/s, 80 ms, 3 flows | 0.07 to 0.21 | 1.0 to 1.4 | 0.5 to 0.6 | 100 | 106 to 173 |
+| 2.5 MB/s, 140 ms, a queue of 250 ms, 0.1% loss, 3 flows | 0.05 to 0.16 | 0.5 to 0.8 | 0.3 to 0.4 | 95 to 464 | 250 to 590 |
+| 25 MB/s, 80 ms, 0.1% loss, both hosts stall for up to 60 ms | 0.04 | 7.6 to 13.9 | | 55 | 133 to 335 |
+| The same with stalls of up to 100 ms | 0.02 | 2.1 to 5.8 | | 90 | 266 to 1,649 |
 | 40 kB/s, alone | 0.021 | 0.022 | | 58 to 75 (two seeds) | 140 to 371 |
 
-Alone on 100 kB/s to 12 MB/s, beside another link's bulk, and beside another link's log of 6 to 8 of 12 MB/s, every figure is unchanged.
+Alone on 250 kB/s to 12 MB/s, beside another link's bulk, and beside another link's log of 6 to 8 of 12 MB/s, every figure is unchanged.
 
-So the log's tail pays where bulk used to get nothing: on a narrow shared link, and where busy hosts send in bursts that fill the link. The share is not one flow's: beside ten flows, bulk had 7.2 to 8.0 of 25 MB/s.
-On the TCP fallback, bulk had 0.6 to 1.9 of 10 MB/s beside three flows, and 0.6 to 0.8 before.
+So the log's tail pays where bulk used to get nothing: on a narrow shared link, and where busy hosts send in bursts that fill the link. The share is not one flow's: beside ten flows, bulk had 9.0 to 10.5 of 25 MB/s.
+A transfer that starts beside the flows needs about 10 s to reach its share. On the TCP fallback, the version before the last had 0.6 to 1.9 of 10 MB/s beside three flows, against 0.6 to 0.8 before.
+
+With `link-run emulate` at 10 MB/s and 80 ms beside one real CUBIC flow, that version raised bulk from 0.20 to 2.12 MB/s. The log's round trip had a p99 of 305 and 310 ms (one run each, 25 s).
 
 **Tests.** `bulk_shares_a_long_queue_with_tcp_flows` and `bulk_progresses_between_busy_hosts` fail without the fix. `bulk_yields_to_the_log_of_another_link_and_builds_no_queue_with_its_bulk` failed with the last variant above.

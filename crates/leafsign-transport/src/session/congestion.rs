@@ -269,7 +269,7 @@ impl Controller {
             }
         };
         let max_len = self.update_ceiling(sample.now, &round);
-        self.window_len = window_len.min(max_len);
+        let used_len = std::mem::replace(&mut self.window_len, window_len.min(max_len));
         if self.is_background {
             let must_yield =
                 round.total.has_foreground_backlog || !matches!(verdict, LossVerdict::Tolerated);
@@ -281,6 +281,7 @@ impl Controller {
                 sent_count: counts.sent_count,
                 lost_count,
                 target_delay: self.target_delay,
+                path_len: used_len.min(round.delivery_rate * self.base_round_trip.as_secs_f64()),
                 has_backlog: round.total.has_backlog,
                 max_len: if must_yield { self.window_len } else { max_len },
             };

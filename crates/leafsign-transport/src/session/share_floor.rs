@@ -13,8 +13,9 @@ use super::timing::{IDLE_INTERVAL, VERDICT_LIFETIME};
 
 /// A delay that lasts this long is foreign. The floor then applies for [`IDLE_INTERVAL`].
 const MIN_FOREIGN_DURATION: Duration = Duration::from_millis(2500);
-/// The floor is at least this part of a window that was in use without a delay.
-const MIN_WINDOW_SHARE: f64 = 0.25;
+/// Until a delay is foreign, the floor is [`MAX_SHARE`] of the most that the path has delivered. It falls
+/// by this factor in each round that delivers less without a queue.
+const IDLE_DECAY: f64 = 0.98;
 /// A step multiplies the window by this, and adds one packet.
 const STEP_GAIN: f64 = 1.4;
 const PACKET_LEN: f64 = 1400.0;
@@ -57,6 +58,8 @@ pub struct RoundOutcome {
     pub min_round_trip: Duration,
     pub mean_round_trip: Duration,
     pub target_delay: Duration,
+    /// The bytes of the window that the path delivers per base round trip.
+    pub path_len: f64,
     /// Whether frames waited for the window throughout the round.
     pub has_backlog: bool,
     pub sent_count: u32,
@@ -93,9 +96,8 @@ impl ShareFloor {
         let ratio = round.min_round_trip.div_duration_f64(round.base_round_trip);
         let max_len = round.max_len.min(self.floor_len * MAX_ROUND_TRIP_RATIO / ratio);
         if round.now >= self.expiry_time {
-            if is_drained && round.has_backlog {
-                self.floor_len = MIN_WINDOW_SHARE * yielding_len;
-            }
+            let decay = if is_drained && round.has_backlog { IDLE_DECAY } else { 1.0 };
+            self.floor_len = (decay * self.floor_len).max(MAX_SHARE * round.path_len);
             (self.is_near_limit, self.step) = (false, None);
             return yielding_len;
         }
@@ -110,7 +112,7 @@ impl ShareFloor {
             self.step = self.advance_step(round, step);
             return self.floor_len;
         } else if yielding_len > self.floor_len.max(MIN_WINDOW_LEN) {
-            self.floor_len = self.floor_len.max(MIN_WINDOW_SHARE * yielding_len);
+            self.floor_len = self.floor_len.max(MAX_SHARE * round.path_len);
         } else {
             self.floor_len = self.floor_len.max(MIN_WINDOW_LEN);
             self.step = Some(Step::new(round, self.floor_len, None));

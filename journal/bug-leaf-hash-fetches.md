@@ -1,0 +1,32 @@
+# Fetches of leaf hashes had no flow control, and nothing waited for them
+
+**Found by** two model-made tests on emulated regions, on release 0.5.0 (LIMIT-4 and LIMIT-1).
+
+**How it showed.** On a link of 250 kB/s, a replica with a new disk made its source's queue grow until the link reset, after 85 s. It then had 2 to 4 of 130 files.
+On a fast link, `cluster status --wait` returned when the replica had 6 to 11 of 267 files. A rolling replacement of the disks lost the others.
+
+**Cause.** A review asked for 1 MiB, in the order of the keys. The next one started after the replies, or after 1 s without them. That is too much for a slow link, and only 1 MiB per round trip on a fast one. A waiting signer's tree was requested from every peer once a second, beside that.
+No status showed what was missing.
+
+**Fix.**
+
+- A review lists all slices that are not known to be intact, by their distance from their key's frontier. It reads no file. It also lists the checked trees that can still sign.
+- All fetches pass one window with a target of 1.5 s (`leaf_fetches.rs`). A slice stays in it until it is stored, so a slow disk slows the fetches too.
+- A request is repeated only after a reset of its link, the loss of its peer, or 6 s without any reply. That timeout doubles, and it never counts as "the peer lacks it".
+- The status has the trees without a file, and the slices for which a peer is still to be asked. `--wait`, and each removal of `cluster apply`, wait for those.
+
+**Options for the end of the wait.** After a restore, no peer has the files.
+
+| option | outcome |
+|---|---|
+| Until every peer was asked for every slice | Exact, but the most trees take about five minutes to refuse (computed) |
+| Until no replica has more files | Immediate, but release 0.5.0 reports no count, and a peer's file may be damaged |
+| **Until either holds** | It ends too early only if all replicas lack equally many, but different, trees. The fetch then goes on. |
+
+The state stays `ready` meanwhile, with a warning. The replicas' counts are up to 2 s old, so `degraded` would have flickered after a restore.
+
+**Cost.** A review visits every key, at most every 2 s and off the replica's thread. A waiting signer's tree is requested from one peer after another, so a peer without it costs a round trip. A partial copy fetches only such trees, since it lacks the roots that verify the others.
+
+**What remains.** After a restart, the replica reads its files in the background, and `--wait` does not wait for that. So it misses the few files that an interrupted fetch has left incomplete.
+
+**Tests.** `asks_for_no_more_slices_while_the_replies_are_on_a_slow_link` was the known issue's. The others are `uses_the_rate_of_any_link_and_queues_at_most_a_few_seconds_of_it`, `waits_only_while_a_peer_may_supply_a_slice`, and the cluster test `waits_for_the_leaf_hashes_of_a_new_disk_unless_no_replica_has_them`.
