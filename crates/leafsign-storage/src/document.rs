@@ -2,11 +2,12 @@
 
 use bytes::{Buf, BufMut};
 
-use super::{FileSystem, Result, StorageError};
+use super::{File, FileSystem, Result, StorageError};
 
 const MAGIC: &[u8; 8] = b"leafsign";
 /// Bytes that [`encode_document`] adds: magic, version and checksum.
 pub(super) const ENVELOPE_LEN: usize = 16;
+const MAX_WRITE_LEN: usize = 4 << 20;
 
 /// Replaces the file `name` atomically and durably. Calls for one `name` must not overlap.
 pub fn write_document(
@@ -15,7 +16,32 @@ pub fn write_document(
     version: u32,
     payload: &[u8],
 ) -> Result<()> {
-    replace_file(file_system, name, &encode_document(version, payload))
+    write_document_parts(file_system, name, version, &[payload])
+}
+
+/// Like [`write_document`], for the concatenation of `parts`. It copies at most [`MAX_WRITE_LEN`] of them at once.
+pub fn write_document_parts(
+    file_system: &dyn FileSystem,
+    name: &str,
+    version: u32,
+    parts: &[&[u8]],
+) -> Result<()> {
+    replace_file_with(file_system, name, |file| {
+        let mut buffer = [&MAGIC[..], &version.to_le_bytes()].concat();
+        let (mut hasher, mut offset) = (crc32fast::Hasher::new(), 0);
+        for chunk in parts.iter().flat_map(|part| part.chunks(MAX_WRITE_LEN)) {
+            if buffer.len() + chunk.len() > MAX_WRITE_LEN {
+                hasher.update(&buffer);
+                file.write_at(offset, &buffer)?;
+                offset += buffer.len() as u64;
+                buffer.clear();
+            }
+            buffer.put_slice(chunk);
+        }
+        hasher.update(&buffer);
+        buffer.put_u32_le(hasher.finalize());
+        file.write_at(offset, &buffer)
+    })
 }
 
 /// Like [`write_document`], but writes nothing if the file has this payload.
@@ -33,9 +59,17 @@ pub(crate) fn update_document(
 
 /// Replaces the file `name` with `bytes`, atomically and durably.
 pub fn replace_file(file_system: &dyn FileSystem, name: &str, bytes: &[u8]) -> Result<()> {
+    replace_file_with(file_system, name, |file| file.write_at(0, bytes))
+}
+
+fn replace_file_with(
+    file_system: &dyn FileSystem,
+    name: &str,
+    write_content: impl FnOnce(&dyn File) -> Result<()>,
+) -> Result<()> {
     let temporary_name = format!("{name}.tmp");
     let file = file_system.create_file(&temporary_name)?;
-    file.write_at(0, bytes)?;
+    write_content(&*file)?;
     file.sync()?;
     file_system.rename_file(&temporary_name, name)?;
     file_system.sync_directory()

@@ -30,7 +30,7 @@ pub use archive::{
 };
 pub use document::{
     decode_document, encode_document, get_final_name, is_document_damaged, read_document,
-    replace_file, write_document,
+    replace_file, write_document, write_document_parts,
 };
 pub use error::{Result, StorageError};
 #[cfg(any(test, feature = "simulation"))]

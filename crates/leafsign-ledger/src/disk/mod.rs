@@ -36,7 +36,7 @@ use crate::migration::is_version_1;
 use crate::state::{LedgerState, PROVISIONAL_VERSION};
 use crate::storage::{
     Archive, FileSystem, RaftLog, StorageError, StorageOptions, get_final_name,
-    is_document_damaged, read_document, write_document,
+    is_document_damaged, read_document, write_document, write_document_parts,
 };
 
 /// Version of the metadata, and of the log's entries.
@@ -266,7 +266,11 @@ pub fn write_checkpoint(
 ) -> Result<(), ReplicaError> {
     let is_old = checkpoint.is_some_and(|checkpoint| upgrade::is_old_state(&checkpoint.state));
     let version = if is_old { MIGRATED_CHECKPOINT_VERSION } else { CHECKPOINT_VERSION };
-    Ok(write_document(file_system, CHECKPOINT_FILE, version, &encode(&checkpoint))?)
+    // The state can take gigabytes, so it is not copied. Its length and its bytes end the encoding.
+    let state = checkpoint.map_or(&[][..], |checkpoint| &checkpoint.state);
+    let fields = checkpoint
+        .map(|it| (it.mark, it.wall_time_ms, it.archive_len, it.contains_base, state.len()));
+    Ok(write_document_parts(file_system, CHECKPOINT_FILE, version, &[&encode(&fields), state])?)
 }
 
 /// Returns whether release 0.4.0 refuses the state of `checkpoint`. Only beside such a checkpoint may

@@ -250,3 +250,19 @@ fn copies_an_archive_to_a_disk_whose_quarantine_leaves_no_room_for_it() {
     applier.run_task(ApplyTask::RemoveCopy, &mut Vec::new()).unwrap();
     assert!([restarted, files].iter().all(|files| read_segments(files, "damaged-") == segments));
 }
+
+#[test]
+fn writes_a_checkpoint_in_parts_with_the_bytes_of_its_whole_encoding() {
+    for state_len in [None, Some(0), Some(200), Some(9 << 20)] {
+        let checkpoint = state_len.map(|len| Checkpoint {
+            mark: crate::replica::fixtures::create_logged_mark(7),
+            wall_time_ms: 300,
+            archive_len: 70_000,
+            contains_base: true,
+            state: (0..len).map(|index| (index % 251) as u8).collect(),
+        });
+        let files = MemoryFileSystem::new();
+        write_checkpoint(&files, checkpoint.as_ref()).unwrap();
+        assert!(encode(&read_checkpoint(&files).unwrap()) == encode(&checkpoint), "{state_len:?}");
+    }
+}

@@ -12,9 +12,6 @@ use super::{Action, Phase, Replica};
 use crate::state::{Effects, Lookup};
 use crate::work::{AppliedSummary, ApplyTask, Completion, Read, Snapshot, Task};
 
-/// Bytes of entries beyond `log_retention_len` that are kept for a peer that answers.
-const MAX_PEER_RETENTION_BYTES: usize = 16 << 20;
-
 impl Replica {
     pub(super) fn handle_completion(&mut self, completion: Completion, actions: &mut Vec<Action>) {
         self.record_finished_task(&completion);
@@ -130,7 +127,8 @@ impl Replica {
         let peer_counts =
             statuses.map(|status| status.applied.map_or(0, |mark| mark.position.index + 1));
         self.raft.compact_log(peer_counts.fold(saved_count, u64::min), retention_bytes);
-        self.raft.compact_log(saved_count, retention_bytes + MAX_PEER_RETENTION_BYTES);
+        let peer_bytes = self.checkpoints.get_peer_retention_bytes();
+        self.raft.compact_log(saved_count, retention_bytes + peer_bytes);
     }
 
     pub(super) fn certify_trees(&mut self, actions: &mut Vec<Action>) {

@@ -15,6 +15,7 @@ use crate::state::StateDigest;
 const MAX_COMPARED_COUNT: usize = 16;
 /// Encoded states that wait for a majority.
 const MAX_UNCONFIRMED_COUNT: usize = 4;
+const MIN_PEER_RETENTION_BYTES: usize = 16 << 20;
 
 type Digests = BTreeMap<Slot, [u8; 32]>;
 
@@ -25,6 +26,8 @@ pub struct Checkpoints {
     digests: BTreeMap<Mark, Digests>,
     /// Oldest first.
     unconfirmed: VecDeque<Checkpoint>,
+    /// Of the latest encoded state.
+    state_len: usize,
     saved_count: u64,
     confirmed_archive_len: u64,
     is_diverged: bool,
@@ -46,6 +49,7 @@ impl Checkpoints {
             own_digest: None,
             digests: BTreeMap::new(),
             unconfirmed: VecDeque::new(),
+            state_len: 0,
             saved_count,
             confirmed_archive_len: archive_len,
             is_diverged: false,
@@ -61,6 +65,12 @@ impl Checkpoints {
         self.saved_count
     }
 
+    /// Returns the bytes of entries beyond `log_retention_len` that are kept for a peer that answers. A
+    /// catch-up copies the state, so it ends in time if its link is at least as fast as the log grows.
+    pub fn get_peer_retention_bytes(&self) -> usize {
+        MIN_PEER_RETENTION_BYTES.max(self.state_len)
+    }
+
     /// Returns the length of the archive at the last checkpoint whose digest a majority has.
     pub fn get_confirmed_archive_len(&self) -> u64 {
         self.confirmed_archive_len
@@ -72,7 +82,7 @@ impl Checkpoints {
     }
 
     pub fn record_encoded(&mut self, checkpoint: Checkpoint, digest: StateDigest) {
-        self.own_digest = Some(digest);
+        (self.own_digest, self.state_len) = (Some(digest), checkpoint.state.len());
         self.insert_digest(self.slot, digest);
         if self.unconfirmed.len() == MAX_UNCONFIRMED_COUNT {
             self.unconfirmed.pop_front();
@@ -173,6 +183,15 @@ mod tests {
         assert_eq!(take_confirmed_index(&mut checkpoints, 3), None);
         checkpoints.record_peer_digest(Slot(2), create_digest(30, 1));
         assert_eq!(take_confirmed_index(&mut checkpoints, 3), Some(30));
+    }
+
+    #[test]
+    fn keeps_as_much_log_for_a_lagging_peer_as_its_catch_up_would_copy() {
+        let mut checkpoints = encode_checkpoints(&[10]);
+        assert_eq!(checkpoints.get_peer_retention_bytes(), MIN_PEER_RETENTION_BYTES);
+        let state = vec![0; 2 * MIN_PEER_RETENTION_BYTES];
+        checkpoints.record_encoded(create_checkpoint(20, &state), create_digest(20, 1));
+        assert_eq!(checkpoints.get_peer_retention_bytes(), state.len());
     }
 
     #[test]

@@ -120,6 +120,8 @@ struct Attempt {
     /// Archive bytes that have arrived in order, and are not appended yet.
     records: BytesMut,
     deadline: Duration,
+    /// Whether a chunk has arrived since the unanswered ones were last requested again.
+    has_advanced: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -197,6 +199,14 @@ impl CatchUp {
         if now < deadline || self.is_appending {
             return;
         }
+        // A reset of the link loses chunks. A new attempt would copy the state again.
+        if let Step::Copying(attempt) = &mut self.step
+            && attempt.has_advanced
+            && ready_peers.contains(&self.source)
+        {
+            attempt.cancel_requests(now);
+            return self.advance_attempt(now);
+        }
         // Without a copy to resume, the leader's next append shows whether one is still needed.
         let is_empty = self.archive_len <= self.applied.1;
         let find_attempt = |slot: &Slot| self.tried_sources.iter().position(|tried| tried == slot);
@@ -226,7 +236,7 @@ impl CatchUp {
                 if let Some(permit) = chunk.permit.take() {
                     attempt.window.complete(now, permit);
                 }
-                attempt.deadline = now + STEP_TIMEOUT;
+                (attempt.deadline, attempt.has_advanced) = (now + STEP_TIMEOUT, true);
                 if let Ok(OperatorReply::Chunk(bytes)) = frame.result
                     && bytes.len() == chunk.request.len as usize
                 {
@@ -301,10 +311,11 @@ impl CatchUp {
             archive_offset: offset,
             is_partial: policy.is_some(),
             checkpoint,
-            window: DelayWindow::new(NODE_TIMEOUT, 2 * MAX_CHUNK_LEN..=MAX_WINDOW_BYTES),
+            window: create_window(),
             chunks: BTreeMap::new(),
             records: BytesMut::new(),
             deadline: now + STEP_TIMEOUT,
+            has_advanced: false,
         }));
         Some(())
     }
@@ -376,6 +387,16 @@ impl Attempt {
         }
     }
 
+    /// Makes the first chunk that has not arrived the next one to request.
+    fn cancel_requests(&mut self, now: Duration) {
+        let chunks = std::mem::take(&mut self.chunks);
+        if let Some(RequestedChunk { request, .. }) = chunks.values().next() {
+            self.next = (request.part, request.offset);
+        }
+        (self.window, self.deadline, self.has_advanced) =
+            (create_window(), now + STEP_TIMEOUT, false);
+    }
+
     /// Returns `None` if the window is full, or if every chunk is requested.
     fn request_next_chunk(&mut self, now: Duration, sequence: u64) -> Option<ChunkRequest> {
         let unappended_len = if self.is_partial { 0 } else { self.records.len() };
@@ -398,6 +419,11 @@ impl Attempt {
         self.chunks.insert(sequence, RequestedChunk { request, permit, bytes: None });
         Some(request)
     }
+}
+
+/// It starts closed, since the replies of a failed attempt delay those of the next one on a slow link.
+fn create_window() -> DelayWindow {
+    DelayWindow::new(NODE_TIMEOUT, 2 * MAX_CHUNK_LEN..=MAX_WINDOW_BYTES).start_at_min_limit()
 }
 
 #[cfg(test)]
@@ -438,6 +464,59 @@ mod tests {
             panic!("the state is not installed");
         };
         assert!(checkpoint.state == [&[1][..], &vec![2; MAX_CHUNK_LEN], &[3]].concat());
+    }
+
+    /// Returns a catch-up from `Slot(1)` that has one of the 1,000 chunks of a state, and has lost the others.
+    fn interrupt_long_state(peers: &[Slot]) -> CatchUp {
+        let mut catch_up = CatchUp::new(START, 0, LEADER, None, 0, 0);
+        catch_up.poll(START, peers);
+        send_reply(&mut catch_up, 0, create_long_checkpoint());
+        assert_eq!(take_requests(&mut catch_up).len(), 3, "the window starts closed");
+        send_reply(&mut catch_up, 1, OperatorReply::Chunk(vec![2; MAX_CHUNK_LEN].into()));
+        catch_up.take_events();
+        catch_up
+    }
+
+    fn create_long_checkpoint() -> OperatorReply {
+        let (checkpoint, state_len) = (create_checkpoint(0, &[]), 1000 * MAX_CHUNK_LEN as u64);
+        OperatorReply::PartialCheckpoint(PartialCheckpoint { checkpoint, state_len })
+    }
+
+    /// Returns the offset of the first request, unless that is for a checkpoint.
+    fn take_first_offset(catch_up: &mut CatchUp) -> Option<u64> {
+        match &catch_up.take_events()[0] {
+            CatchUpEvent::Request {
+                frame: OperatorFrame { request: OperatorRequest::ReadChunk(chunk), .. },
+                ..
+            } => Some(chunk.offset),
+            _ => None,
+        }
+    }
+
+    #[test]
+    fn resumes_a_long_state_after_lost_chunks_unless_its_source_stays_silent() {
+        let peers = [Slot(1), Slot(2)];
+        let mut catch_up = interrupt_long_state(&peers);
+        catch_up.poll(STEP_TIMEOUT, &peers);
+        assert_eq!(take_first_offset(&mut catch_up), Some(MAX_CHUNK_LEN as u64));
+        catch_up.poll(2 * STEP_TIMEOUT, &peers);
+        assert!(matches!(take_requests(&mut catch_up)[..], [(Slot(2), _)]));
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: another source sends the whole state again")]
+    fn known_issue_resumes_a_long_state_from_another_source_of_the_same_checkpoint() {
+        let mut catch_up = interrupt_long_state(&[Slot(1), Slot(2)]);
+        catch_up.poll(STEP_TIMEOUT, &[Slot(2)]);
+        let [(Slot(2), sequence)] = take_requests(&mut catch_up)[..] else {
+            panic!("no new attempt")
+        };
+        send_reply(&mut catch_up, sequence, create_long_checkpoint());
+        assert_eq!(
+            take_first_offset(&mut catch_up),
+            Some(MAX_CHUNK_LEN as u64),
+            "known issue: another source sends the whole state again"
+        );
     }
 
     #[test]
