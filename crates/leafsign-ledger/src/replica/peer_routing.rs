@@ -33,6 +33,7 @@ impl Replica {
             message,
             PeerMessage::Forward(_)
                 | PeerMessage::CopyReply(_)
+                | PeerMessage::LeafHashes { .. }
                 | PeerMessage::Consensus(
                     Message::Append { .. } | Message::RelayAppend { .. } | Message::SharedAppend(_)
                 )

@@ -2,6 +2,7 @@
 
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::mutants::Mutant;
+use leafsign_protocol::operator::LeafHashStatus;
 use leafsign_testkit::simulator::{Property, StalledWorkers, create_key_request};
 
 use super::certificates::{KEY, TREE_LEN, assert_retries, sign_in_faulty_trees, sign_with_new_key};
@@ -170,6 +171,46 @@ fn signs_with_correct_trees_whose_files_are_lost() {
         world.run_for(5000)?;
         world.remove_leaf_files(&world.list_slots()).unwrap();
         assert_eq!(count_skipped_leaves(world)?, 0);
+        Ok(())
+    });
+}
+
+/// The idle leader has checked these trees, so only their next signers need the files.
+#[test]
+fn reports_its_fetch_until_it_has_every_tree_and_takes_the_next_trees_of_all_keys_first() {
+    const KEYS: [&str; 2] = ["older", "newer"];
+    assert_passes(&create_checkpointing_settings(), |world| {
+        for name in KEYS {
+            let mut request = create_key_request(name, "h10w2/h5w2", 10);
+            if let AdminRequest::CreateKey(spec) = &mut request {
+                spec.prebuilt_leaves = Some(20 * TREE_LEN as u64);
+            }
+            world.call_signer(0, Request::Admin(request), 10_000)?;
+        }
+        world.run_for(15_000)?;
+        let [leader, _, slot] = rank_slots(world)[..] else { panic!("expected 3 replicas") };
+        let list_files = |world: &World, slot| KEYS.map(|name| world.list_leaf_files(slot, name));
+        let expected = list_files(world, leader);
+        assert!(expected.iter().all(|tree_indexes| tree_indexes.len() >= 19), "{expected:?}");
+        for peer in list_replicas(world) {
+            world.set_bulk_delay(peer, NodeId::Replica(slot), 1000);
+        }
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Replica(slot)]));
+        world.run_for(2000)?;
+        assert!(world.run_until(OBSERVATION_MS, World::are_all_replicas_ready)?);
+        let mut incomplete_count = 0;
+        while list_files(world, slot) != expected {
+            let files = list_files(world, slot);
+            let status = world.list_statuses().find(|it| it.id.slot == slot).unwrap().leaf_hashes.0;
+            let is_finished =
+                matches!(status, Some(LeafHashStatus::Reviewed { pending_slice_count: 0, .. }));
+            assert!(!is_finished, "{files:?}");
+            assert!(files[0].len().abs_diff(files[1].len()) <= 2, "{files:?}");
+            incomplete_count += 1;
+            assert!(incomplete_count < 600, "{files:?}");
+            world.run_for(50)?;
+        }
+        assert!(incomplete_count > 20, "the replica was ready only after its fetch");
         Ok(())
     });
 }

@@ -132,3 +132,26 @@ pub async fn wait_for_cluster(
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use leafsign_protocol::operator::LeafHashStatus;
+
+    use super::*;
+    use crate::commands::cluster::status::tests::create_row;
+
+    #[test]
+    fn removal_waits_only_for_another_replica_s_leaf_hashes_and_only_if_it_may_be_their_source() {
+        let create_status = |(slot, count)| {
+            let leaf_hashes =
+                LeafHashStatus::Reviewed { missing_tree_count: count, pending_slice_count: count };
+            create_row(slot, |it| it.leaf_hashes.0 = Some(leaf_hashes)).status.unwrap()
+        };
+        let statuses = Vec::from([(0, 0), (1, 0), (3, 5)].map(create_status));
+        let observation =
+            Observation { leader: statuses[0].clone(), membership: Default::default(), statuses };
+        let waits =
+            [1, 2, 3].map(|slot| observation.describe_leaf_hash_fetch(Slot(slot)).is_some());
+        assert_eq!(waits, [true, false, false]);
+    }
+}
