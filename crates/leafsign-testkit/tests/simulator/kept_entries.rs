@@ -215,6 +215,8 @@ fn roll_back_majority(
 ) -> Outcome<Request> {
     let (nodes, request) = (list_replicas(world), world.create_sign_request(MAIN_KEY));
     sign_after_snapshot(world)?;
+    // After the links' reset, the first request goes to every replica, and a later copy can answer first.
+    sign(world, MAIN_KEY)?;
     assert!(!is_replayed(world, request.clone())?);
     world.run_for(100)?;
     hide_replica(world, nodes[..1].to_vec());
