@@ -18,6 +18,7 @@
 
 mod addresses;
 mod admin;
+mod attempt_history;
 mod audit;
 mod batch;
 mod change;
@@ -50,6 +51,7 @@ use http::HeaderValue;
 use leafsign_protocol::{Attributes, TokenHash};
 use parking_lot::Mutex;
 
+pub use admin::own_token::SuccessorToken;
 pub use audit::{AuditPages, EncodedAuditPage};
 pub use batch::BatchRequest;
 pub use config::{ClientConfig, TOKEN_VARIABLE};

@@ -33,6 +33,7 @@ impl Replica {
             message,
             PeerMessage::Forward(_)
                 | PeerMessage::CopyReply(_)
+                | PeerMessage::LeafHashes { .. }
                 | PeerMessage::Consensus(
                     Message::Append { .. } | Message::RelayAppend { .. } | Message::SharedAppend(_)
                 )
@@ -59,7 +60,8 @@ impl Replica {
             _ if clock_offset_ms.is_some() => {}
             PeerMessage::Status(_) => {}
             PeerMessage::Consensus(message) | PeerMessage::ConsensusVote(message) => {
-                if self.is_replicating() && !(is_data && self.dispatcher.is_backlogged()) {
+                if self.is_replicating() {
+                    self.raft.set_applier_backlog(self.dispatcher.is_backlogged());
                     self.raft.handle_message(now, sender, message);
                 }
             }
@@ -85,9 +87,21 @@ impl Replica {
             }
             PeerMessage::FetchLeafHashes(slice) => self.read_leaf_hashes(from, slice, actions),
             PeerMessage::LeafHashes { slice, leaf_hashes } => {
-                self.store_leaf_hashes(slice, leaf_hashes, actions)
+                self.store_leaf_hashes(from, slice, leaf_hashes, actions)
             }
             PeerMessage::CopyReply(frame) => self.handle_copy_reply(frame, actions),
+        }
+    }
+
+    /// Logs the appends that have waited for the applier, until it has a backlog again.
+    pub(super) fn resume_appends(&mut self, actions: &mut Vec<Action>) {
+        loop {
+            self.raft.set_applier_backlog(self.dispatcher.is_backlogged());
+            if !self.raft.resume_append(self.now.monotonic) {
+                return;
+            }
+            self.process_consensus(actions);
+            self.dispatch_committed_entries(actions);
         }
     }
 

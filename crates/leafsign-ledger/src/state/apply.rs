@@ -303,6 +303,7 @@ impl LedgerState {
             Decision::RemoveTokens { token_hashes } => {
                 token_hashes.iter().for_each(|token_hash| self.tokens.remove(token_hash))
             }
+            Decision::SweepTokens(team_id) => self.tokens.sweep_team(team_id),
             Decision::Seal { seal, suspect_keys, description } => {
                 self.header.seal = Some(seal);
                 self.suspect_keys(suspect_keys)?;
@@ -327,6 +328,7 @@ impl LedgerState {
                 }
                 if self.header.has_version_6() && !had_version_6 {
                     self.void_unbound_approvals();
+                    self.bind_earlier_votes();
                 }
             }
             Decision::AnchorPrefix(anchoring) => self.anchor_prefix(anchoring, records)?,
@@ -515,10 +517,11 @@ impl LedgerState {
                     self.end_rule_votes(team_id, &name);
                 }
                 self.remove_login_rule(&name);
-                self.tokens.remove_logins(team_id, &name);
+                self.tokens.remove_logins(team_id, &name, self.header.has_version_6());
             }
             AdminEvent::RevokeCertificates(revoked) => {
                 self.end_certificate_votes(&revoked);
+                self.tokens.is_bootstrap_revoked |= self.revokes_bootstrap(&revoked);
                 self.revocations.add_revocations(revoked);
             }
             AdminEvent::RevokeTokens { token_hashes } => {

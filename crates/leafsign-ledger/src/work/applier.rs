@@ -592,8 +592,8 @@ impl Read {
     /// Returns the output of a job whose state has been replaced. The next review waits for one.
     fn create_empty_output(&self) -> JobOutput {
         match self {
-            Self::LeafHashes(task) if matches!(**task, LeafTask::Review { .. }) => {
-                JobOutput::Leaves(LeafOutput::Reviewed { missing: Vec::new(), next_cursor: None })
+            Self::LeafHashes(task) if matches!(**task, LeafTask::Verify(_)) => {
+                JobOutput::Leaves(LeafOutput::Verified { missing: Vec::new() })
             }
             _ => JobOutput::None,
         }
@@ -606,9 +606,8 @@ impl Read {
             Self::CheckLeaf { .. } | Self::Certify(_) | Self::HashCertificates(_) => {
                 JobQueueKind::Hash
             }
-            Self::Export { .. } | Self::Archive { .. } | Self::History { .. } => {
-                JobQueueKind::Export
-            }
+            Self::Export { .. } | Self::Archive { .. } => JobQueueKind::Export,
+            Self::History { request, .. } => JobQueueKind::select_for_history(request),
             Self::Status { .. } | Self::PublicKey(_) => JobQueueKind::Describe,
             Self::LeafHashes(task) => task.get_queue_kind(),
             Self::Prefix { .. } => JobQueueKind::Build,

@@ -65,11 +65,12 @@ impl Default for PartitionSet {
 }
 
 impl PartitionSet {
-    /// Opens the partitions that cover any of `runs`, and removes all other files of partitions.
+    /// Opens the partitions that cover any of `runs`. With `removes_others`, it removes all other files of partitions.
     pub fn open(
         file_system: &dyn FileSystem,
         runs: &[Arc<Run>],
         options: &IndexOptions,
+        removes_others: bool,
     ) -> Result<Self> {
         let mut set = Self::default().with_runs(runs, options).unwrap_or_default();
         let mut names = file_system.list_files()?;
@@ -86,7 +87,8 @@ impl PartitionSet {
             }
         }
         let used_names = BTreeSet::from_iter(set.list_partitions().map(|it| &it.file.name));
-        let mut unused_names = names.iter().filter(|name| !used_names.contains(name));
+        let mut unused_names =
+            names.iter().filter(|name| removes_others && !used_names.contains(name));
         unused_names.try_for_each(|name| file_system.remove_file(name))?;
         Ok(set)
     }
@@ -174,6 +176,15 @@ impl PartitionSet {
     /// Returns whether no read of a partition needs a fetch.
     pub fn is_fetched(&self) -> bool {
         self.list_partitions().all(|it| it.file.has_range(&(0..it.file.get_len())))
+    }
+
+    /// Yields the pages of `key_id` that are not all fetched, with the ID of their partition.
+    pub fn list_unfetched_pages(&self, key_id: u64) -> impl Iterator<Item = (u64, Range<u64>)> {
+        let key_group = compute_key_group(key_id);
+        self.list_partitions().filter(|it| it.file.is_remote()).filter_map(move |partition| {
+            let positions = partition.locate_pages(&(key_group..=key_group | FINGERPRINT_MASK));
+            (!partition.file.has_range(&positions)).then(|| (partition.get_id(), positions))
+        })
     }
 
     /// Returns the end of the first runs that every slot covers.

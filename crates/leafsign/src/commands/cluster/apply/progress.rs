@@ -45,6 +45,17 @@ impl Observation {
         self.membership.leaving_slot.map(|slot| format!("{slot} is handing its work over"))
     }
 
+    /// Describes a voter's fetch of leaf hashes, whose source the removal of `slot` could take away.
+    pub fn describe_leaf_hash_fetch(&self, slot: Slot) -> Option<String> {
+        self.find_status(slot)?;
+        let statuses = Vec::from_iter(&self.statuses);
+        let mut voters = statuses
+            .iter()
+            .filter(|it| it.id.slot != slot && it.is_voter && it.catch_up.0.is_none());
+        voters
+            .find_map(|status| super::super::status::leaf_hashes::describe_wait(status, &statuses))
+    }
+
     /// Describes an unfinished move to `target_urls`. The plan replaces one to other stores.
     pub fn describe_move(&self, target_urls: &[String]) -> Option<String> {
         let urls = self.find_destination_urls()?;
@@ -119,5 +130,28 @@ pub async fn wait_for_cluster(
             (printed_state, printed_at) = (state, Instant::now());
         }
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use leafsign_protocol::operator::LeafHashStatus;
+
+    use super::*;
+    use crate::commands::cluster::status::tests::create_row;
+
+    #[test]
+    fn removal_waits_only_for_another_replica_s_leaf_hashes_and_only_if_it_may_be_their_source() {
+        let create_status = |(slot, count)| {
+            let leaf_hashes =
+                LeafHashStatus::Reviewed { missing_tree_count: count, pending_slice_count: count };
+            create_row(slot, |it| it.leaf_hashes.0 = Some(leaf_hashes)).status.unwrap()
+        };
+        let statuses = Vec::from([(0, 0), (1, 0), (3, 5)].map(create_status));
+        let observation =
+            Observation { leader: statuses[0].clone(), membership: Default::default(), statuses };
+        let waits =
+            [1, 2, 3].map(|slot| observation.describe_leaf_hash_fetch(Slot(slot)).is_some());
+        assert_eq!(waits, [true, false, false]);
     }
 }
