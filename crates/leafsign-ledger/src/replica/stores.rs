@@ -352,6 +352,12 @@ impl Stores {
         })
     }
 
+    /// Returns the time to allow for the first write of the record to a new store.
+    pub fn estimate_fill_duration(&self) -> Duration {
+        let objects = self.records.list_objects(&self.objects);
+        objects.map(|(_, object)| object.estimate_transfer_duration()).max().unwrap_or_default()
+    }
+
     pub fn list_valid_records(&self) -> impl Iterator<Item = (&Object, &StoreRecord)> {
         self.records.list_objects(&self.objects).filter_map(|(store_id, object)| {
             match self.classify_record(store_id, object) {

@@ -495,11 +495,17 @@ impl Object {
     /// Returns the time to allow for the next write to the store at `url`: that of the last successful
     /// one, or of a whole transfer once packets get lost.
     pub fn estimate_write_duration(&self, url: &str) -> Duration {
-        let len = self.observation.as_ref().map_or(0, |observation| observation.bytes.len());
-        let is_slow = len >= LONG_RECORD_LEN
+        let transfer_duration = self.estimate_transfer_duration();
+        let is_slow = transfer_duration > self.last_write_duration
             && StoreUrl::parse(url).is_ok_and(|url| url.transfers_whole_record());
-        let transfer_ms = if is_slow { len as u64 / LOSSY_BYTES_PER_MS } else { 0 };
-        self.last_write_duration.max(Duration::from_millis(transfer_ms))
+        if is_slow { transfer_duration } else { self.last_write_duration }
+    }
+
+    /// Returns the time of a whole transfer on a link that loses packets, or zero for a short object.
+    pub fn estimate_transfer_duration(&self) -> Duration {
+        let len = self.observation.as_ref().map(|observation| observation.bytes.len());
+        let len = len.filter(|len| *len >= LONG_RECORD_LEN).unwrap_or(0);
+        Duration::from_millis(len as u64 / LOSSY_BYTES_PER_MS)
     }
 
     pub fn get_write_durations(&self) -> DurationHistogram {

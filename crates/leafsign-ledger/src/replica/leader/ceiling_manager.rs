@@ -21,6 +21,7 @@ use crate::reservations::{
 use crate::state::{
     Answer, CeilingId, Decision, Key, KeyIndex, LedgerState, Origin, SectorState, SignItem,
 };
+use crate::timing::OPERATOR_TIMEOUT;
 use crate::work::AppliedSummary;
 
 /// A restore skips the reserve, which is between these fractions of a key's capacity.
@@ -29,12 +30,16 @@ const MAX_RESERVE_DIVISOR: u64 = 256;
 /// A reserve lasts for at least this many writes of the record. A raise starts once half of it is used, and
 /// can wait for the write before it.
 const RESERVED_WRITE_COUNT: u32 = 4;
+/// Within this time, each busy key refills a lease, and so gets a larger reserve.
+const RAISE_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug)]
 pub(super) struct CeilingManager {
     reserved_seconds: u64,
     /// To allow for a write to the quorum of the latest accepted one.
     write_duration: Duration,
+    /// See [`Self::reserve_for_fill`].
+    expected_fill: Option<ExpectedFill>,
     /// The latest write. It goes on for the slower stores after its acceptance.
     write: Option<Write>,
     is_write_due: bool,
@@ -63,6 +68,12 @@ pub(super) struct CeilingManager {
     answers: Vec<(Origin, Answer)>,
     /// The origins of the key creations whose answers wait for a write.
     key_creations: BTreeSet<Origin>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct ExpectedFill {
+    announced_at: Duration,
+    duration: Duration,
 }
 
 #[derive(Clone, Debug)]
@@ -94,6 +105,7 @@ impl CeilingManager {
         Self {
             reserved_seconds,
             write_duration: Duration::ZERO,
+            expected_fill: None,
             write: None,
             is_write_due: true,
             recorded_slots: None,
@@ -170,6 +182,21 @@ impl CeilingManager {
         self.write.as_ref().is_some_and(|write| write.record_write.is_complete())
     }
 
+    /// Lets the reserves outlast a write of `duration` to new stores, during which no ceiling rises. Returns
+    /// whether the busy keys have had the time to get those reserves.
+    pub fn reserve_for_fill(&mut self, now: Duration, duration: Duration) -> bool {
+        if (RESERVED_WRITE_COUNT * duration).as_secs() > self.count_reserved_seconds() {
+            self.expected_fill.get_or_insert(ExpectedFill { announced_at: now, duration });
+        }
+        self.expected_fill.is_none_or(|fill| now >= fill.announced_at + RAISE_DELAY)
+    }
+
+    fn count_reserved_seconds(&self) -> u64 {
+        let duration = self.expected_fill.map(|fill| fill.duration).unwrap_or_default();
+        let duration = RESERVED_WRITE_COUNT * duration.max(self.write_duration);
+        self.reserved_seconds.max(duration.as_secs())
+    }
+
     /// Gives up the write in progress; the next one takes its effects over.
     fn restart_write(&mut self) {
         if let Some(effects) = self.write.take().and_then(|write| write.effects) {
@@ -191,6 +218,7 @@ impl CeilingManager {
         let (now, summary) = (entry.get_now().monotonic, context.summary);
         let Some(placement) = &summary.placement else { return false };
         let has_membership = summary.header.has_version_5();
+        self.expected_fill.take_if(|fill| now > fill.announced_at + OPERATOR_TIMEOUT);
         if self.write.as_ref().is_some_and(|write| {
             (&write.placement, write.has_membership) != (placement, has_membership)
         }) {
@@ -296,8 +324,7 @@ impl CeilingManager {
             .sum();
         let waiting_count =
             waiting_count.min(leaves.get_unspent().saturating_sub(key.policy.held_leaves));
-        let seconds =
-            self.reserved_seconds.max((RESERVED_WRITE_COUNT * self.write_duration).as_secs());
+        let seconds = self.count_reserved_seconds();
         // Waiting requests are demand that the rate cannot show yet.
         let demand = (summary.rates.get_peak_rate(key_index, key) + waiting_count) * seconds;
         let reserve = demand.max(leaves.capacity / MIN_RESERVE_DIVISOR);
@@ -479,6 +506,17 @@ fn count_admissible(state: &LedgerState, key_index: KeyIndex, team_id: TeamId) -
 mod tests {
     use super::*;
     use crate::state::tests::fixture::{Fixture, KEY};
+
+    #[test]
+    fn only_a_long_fill_waits_for_larger_reserves() {
+        let mut manager = CeilingManager::new(&Fixture::new("h10w8", 1).state, 6);
+        assert!(manager.reserve_for_fill(Duration::ZERO, Duration::from_secs(1)));
+        assert_eq!(manager.count_reserved_seconds(), 6);
+        for (now, expected) in [(Duration::ZERO, false), (RAISE_DELAY, true)] {
+            assert_eq!(manager.reserve_for_fill(now, Duration::from_secs(40)), expected);
+            assert_eq!(manager.count_reserved_seconds(), 160);
+        }
+    }
 
     #[test]
     fn adds_a_bounded_count_of_keys_in_one_step() {

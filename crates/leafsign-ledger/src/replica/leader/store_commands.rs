@@ -124,7 +124,7 @@ impl StoreCommands {
     fn advance_command(
         &mut self,
         entry: &mut EntryBuilder,
-        ceilings: &CeilingManager,
+        ceilings: &mut CeilingManager,
         context: &mut Context<'_>,
     ) {
         self.running.take_if(|command| entry.get_now().monotonic > command.deadline);
@@ -141,7 +141,13 @@ impl StoreCommands {
                 .stores
                 .is_quorum_lost(&source, command.read_sequence)
                 .then(|| Err(NO_RECORD_MAJORITY.into()))
-        } else if placement.can_start_change(ceilings.is_membership_accepted(placement)) {
+        } else if placement.can_start_change(ceilings.is_membership_accepted(placement))
+            && (command.destination.is_none()
+                || ceilings.reserve_for_fill(
+                    entry.get_now().monotonic,
+                    context.stores.estimate_fill_duration(),
+                ))
+        {
             command.start_change(entry, context, placement).transpose()
         } else {
             None
