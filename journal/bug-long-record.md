@@ -26,16 +26,24 @@ A patch was first judged useless for readers. A second row with the recent patch
 - A check of a server reads the record's header of 640 bytes, which has its own HMAC. So heads now work beside a record whose keys are damaged.
 - PostgreSQL applies a patch under the version condition of a whole write, and only if the result has the SHA-256 digest of the new bytes. The periodic check of a cached record compares digests.
 - The reserve lasts for four writes. With buckets, a write counts as at least 1 s per 125 kB, so that the reserve is there before the loss begins.
-- A step of a cold start waits for a running transfer.
+- A step of a cold start waits for a running transfer. A move first raises the reserves.
+- A replica is not preferred as the leader during its first read of a long record.
 
 ## Measurements
 
-Release builds on one 32-core VM at load averages of 25 to 65, with round trips of 65, 80 and 140 ms and 2,100 requests a second on two keys. One run each.
+Release builds on one 32-core VM at load averages of 25 to 85, with round trips of 65, 80 and 140 ms and 2,100 requests a second on two keys. One run each.
 
 | case | release 0.5.0 | fixed |
 |---|---|---|
 | 10,000 keys, 5% loss, PostgreSQL | 49,089 of 94,561 failed | 0 of 94,741 |
+| 10,000 keys, 5% loss, MinIO | not run | 0 of 94,964 |
 | 99,990 keys, 1% loss, PostgreSQL | not run | 0 of 63,185 |
+| The same, with the leader's crash and restart | not run | 0 of 125,823 |
+| The same, with a move to three new stores | not run | 0 of 147,399 |
+
+With 99,990 keys and 1% loss, a restore from old disks succeeded at its first attempt, in 58 s. Its writes to the distant stores took 22 and 31 s, so they were whole transfers.
+
+The first move failed no request either, but some waited for 19 s: no ceiling rises until the new stores have the whole record. With larger reserves before the move, no second had a p99 above 0.7 s during it. That move took 58 s, and the first 30 s.
 
 ## Cost
 

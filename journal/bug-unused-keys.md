@@ -21,6 +21,8 @@ A checksum of only the reply's keys was the alternative, but a read passes throu
 
 The sweep skips each key that was idle at its last visit and has not changed. A new leader visits 2,048 keys per step, for the record, the certificates and the identifiers.
 
+With 99,990 keys and 50 requests a second, the leader's thread now uses 0.03 cores, and each applier 0.02 (one run).
+
 ## Cost
 
 Each replica keeps 16 more bytes per key, and the leader now always keeps the identifiers. A fault in a key that nobody reports is found only at the next checkpoint.
