@@ -20,6 +20,8 @@ The first attempt skipped each merge above half of the free space. That made thi
 
 **Later runs.** A start keeps the runs after a gap with a damaged record as *detached* files, and keeps the partitions. Every lookup fails as damaged meanwhile, as before. After the repair the index is loaded again, which fills the gap and attaches them.
 
+The same mistake was in the placeholders with unknown requests. Inserting or replacing one removed all runs from its offset on, so a second lost record then had no index. It now removes only its own run, and the filling of the gap checks that the later ones still fit.
+
 An empty stand-in for the missing run was rejected. Lookups skip a run whose footer lacks their key, so any reader that forgot the stand-in would report a bound request as new.
 
 ## Cost
@@ -29,8 +31,8 @@ A start that rebuilds a run reads its records once more.
 ## Remaining
 
 - While the parts of a full run are unmerged, the partitions do not cover the later runs, so lookups are slow until the disk has room.
-- If no replica has the record, its placeholder can move a chunk's end, and the later runs are then built again. So are they if such a placeholder is inserted while its run is loaded.
+- If no replica has the record, and the damage crosses the end of a chunk, its placeholder moves that end. The later runs are then built again.
 
 ## Tests
 
-`rebuilds_a_run_that_is_longer_than_the_free_space`, `keeps_a_damaged_run_on_a_full_disk_while_one_of_its_records_is_damaged`, `keeps_the_runs_and_partitions_after_a_damaged_run_with_a_damaged_record` and `truncation_removes_the_runs_after_a_gap_that_awaits_a_repair`.
+`rebuilds_a_run_that_is_longer_than_the_free_space`, `keeps_a_damaged_run_on_a_full_disk_while_one_of_its_records_is_damaged`, `keeps_the_runs_and_partitions_after_a_damaged_run_with_a_damaged_record`, `placeholder_with_unknown_requests_keeps_the_later_runs` and `truncation_removes_the_runs_after_a_gap_that_awaits_a_repair`.

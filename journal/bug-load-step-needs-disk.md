@@ -19,7 +19,7 @@ A key got its filter only once its recent lookups had paid for the build, howeve
 ## Fix
 
 - Every key that is not exhausted competes for the memory from the start on. Its weight is its recent lookups plus a sixteenth of its peak rate. The runs' filters are loaded in advance too, since their absence costs up to twelve reads per request.
-- `max_filter_read_rate` bounds the bytes and the count of those reads.
+- `max_filter_read_rate` bounds the bytes and the count of those reads. Counting every read as 64 KiB would have made a restart with 10,000 small keys take 100 s (computed), although their filters share a few pages. So a key counts at most 16 times its own bytes.
 - A replica reports how many keys of its first review still lack filters, and `cluster status --wait` waits for 0. Later reviews do not count, since keys that compete for memory can cause builds for ever.
 - The review visits every key, so it runs on a worker, and outside the lock that lookups take.
 
@@ -42,5 +42,5 @@ Filters that do not fit still cost reads, as [sizing](../docs/operating/sizing.m
 
 ## Tests
 
-`idle_keys_get_their_filters_after_a_start_and_keep_them`, `reports_the_keys_whose_filters_wait_for_the_read_rate_and_stops_at_once`, `partly_rebuilt_filter_hides_no_binding_and_spares_the_reads` and `does_not_keep_a_filter_of_partitions_that_lack_requests`.
+`status_waits_for_the_filters_of_a_restarted_replica`, `idle_keys_get_their_filters_after_a_start_and_keep_them`, `reports_the_keys_whose_filters_wait_for_the_read_rate_and_stops_at_once`, `partly_rebuilt_filter_hides_no_binding_and_spares_the_reads` and `does_not_keep_a_filter_of_partitions_that_lack_requests`.
 In the simulator, `catches_a_key_filter_that_lacks_requests` shows that a false negative is detected as a second signature.

@@ -60,7 +60,7 @@ pub struct StorageOptions {
 pub struct IndexOptions {
     /// Bytes of memory for the filters. A lookup without a filter reads the disk.
     pub max_filter_len: u64,
-    /// Bytes per second that the building of filters reads. It must not be 0. A read counts as at least 64 KiB.
+    /// Bytes per second that the building of filters reads. It must not be 0. A short read counts as up to 64 KiB.
     pub max_filter_read_rate: u64,
     /// The chunks of a *full* run, a power of 4. It bounds the duration, the temporary disk space and
     /// the temporary memory of one merge.

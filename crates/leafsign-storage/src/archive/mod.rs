@@ -395,11 +395,12 @@ impl Archive {
     /// Returns whether `index` was built from placeholders that a repair has replaced since.
     fn reload_stale_index(&self, index: &mut RequestIndex) -> Result<bool> {
         let catalog = &self.reader.catalog;
-        let Some(offset) = index.take_stale_offset() else { return Ok(false) };
+        let offsets = index.take_stale_offsets();
+        let Some(&offset) = offsets.iter().min() else { return Ok(false) };
         tracing::warn!(offset, "indexing the archive again: a record differs from its index");
         index.stop_workers();
         // A worker may have written another run since the repair.
-        catalog.remove_run_file(offset)?;
+        catalog.remove_covering_runs(&offsets)?;
         *index = RequestIndex::open(catalog.clone(), &self.options, &self.writer)?;
         self.request_missing_index();
         Ok(true)

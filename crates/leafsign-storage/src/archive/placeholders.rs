@@ -142,7 +142,7 @@ impl ArchiveReader {
         let Some(placeholder) = encode_placeholder(start..end, LostRequests::Unknown) else {
             return Ok(None);
         };
-        // The placeholder can move a chunk's end, so no later run fits a rebuilt one.
+        // The placeholder can move a chunk's end, so only a reload of the index may rebuild its run.
         let insert = || self.catalog.segments.insert_overlay(start, placeholder);
         self.catalog.invalidate_index(start, insert).map(|()| Some(end))
     }

@@ -260,6 +260,28 @@ fn backup_passes_a_record_that_no_replica_has_and_adds_it_after_its_repair() {
 }
 
 #[test]
+fn status_waits_for_the_filters_of_a_restarted_replica() {
+    let builder = create_builder().ledger_toml("timing.checkpoint_interval_ms = 200");
+    let fixture = Fixture::start_with_key(builder, "--params h10w4 --max-rate 1000");
+    fixture.sign_batch_on(0, "request", 20);
+    fill_chunk(&fixture);
+    let node = fixture.cluster.get_ledger(2);
+    node.wait_for_checkpoint();
+    node.edit_config([("max_filter_read_rate", 1.into())]);
+    node.restart();
+    fixture.cluster.wait_until_ready();
+    fixture.assert_failure(
+        "leafsign cluster status --wait --timeout 1",
+        1,
+        "filters are being built on ledger-2",
+    );
+    node.edit_config([("max_filter_read_rate", (1 << 30).into())]);
+    node.restart();
+    fixture.run_shell("leafsign cluster status --wait");
+    assert!(read_gauge(&fixture, node, "archive_filter_bytes") > 0);
+}
+
+#[test]
 fn exhausted_key_has_no_filter_and_answers_retries() {
     let builder = create_builder().ledger_toml("timing.checkpoint_interval_ms = 200");
     let fixture = Fixture::start_with_key(builder, "--params h5w8 --max-rate 1000");

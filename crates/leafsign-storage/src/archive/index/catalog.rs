@@ -34,8 +34,8 @@ pub type MeasureUsage = Box<dyn FnOnce() -> KeyUsage + Send>;
 pub struct Catalog {
     pub segments: Arc<Segments>,
     pub checksums: Arc<Checksums>,
-    /// The lowest offset from which the appender must index the records again.
-    pub(super) stale_offset: Mutex<Option<u64>>,
+    /// Of the records that the appender must index again.
+    pub(super) stale_offsets: Mutex<Vec<u64>>,
     pub tail_writer: TailWriter,
     pub(super) filters: Filters,
     /// Whether this archive may write partitions.
@@ -122,7 +122,7 @@ impl Catalog {
         Self {
             segments,
             checksums,
-            stale_offset: Mutex::default(),
+            stale_offsets: Mutex::default(),
             tail_writer: TailWriter::default(),
             filters: Filters::default(),
             writes_partitions: AtomicBool::new(false),
@@ -218,9 +218,9 @@ impl Catalog {
         Ok(zone_start.min(run.get_coverage().range.end))
     }
 
-    /// Returns the offset from which the caller must index the records again.
-    pub fn take_stale_offset(&self) -> Option<u64> {
-        self.stale_offset.lock().take()
+    /// Returns the offsets of the records that the caller must index again.
+    pub fn take_stale_offsets(&self) -> Vec<u64> {
+        std::mem::take(&mut self.stale_offsets.lock())
     }
 
     /// Returns the records between the runs and the detached ones, if there are any.
@@ -229,14 +229,23 @@ impl Catalog {
         Some(state.get_indexed_end().1..state.detached_runs.first()?.get_coverage().range.start)
     }
 
-    /// Durably removes the files of the run that covers `offset`, and of the later ones. If `offset` is in
-    /// the gap before the detached runs, it removes none: the filling of that gap checks that they still fit.
-    pub fn remove_run_file(&self, offset: u64) -> Result<()> {
-        if self.find_gap().is_some_and(|gap| gap.contains(&offset)) {
+    /// Durably removes the file of each run that covers one of `offsets`. The filling of that gap checks
+    /// that the later runs still fit.
+    pub fn remove_covering_runs(&self, offsets: &[u64]) -> Result<()> {
+        let (runs, file_system) = (self.list_run_files(), &self.segments.file_system);
+        let covers_offset =
+            |run: &&Arc<Run>| offsets.iter().any(|it| run.get_coverage().range.contains(it));
+        let mut removed = runs.iter().filter(covers_offset).peekable();
+        if removed.peek().is_none() {
             return Ok(());
         }
-        let (mut runs, file_system) = (self.list_runs(), &self.segments.file_system);
-        runs.extend(self.state.lock().detached_runs.iter().cloned());
+        removed.try_for_each(|run| file_system.remove_file(&run.file.name))?;
+        file_system.sync_directory()
+    }
+
+    /// Durably removes the files of the run that covers `offset`, and of the later ones.
+    pub fn remove_run_file(&self, offset: u64) -> Result<()> {
+        let (runs, file_system) = (self.list_run_files(), &self.segments.file_system);
         let mut removed = runs.iter().filter(|run| run.get_coverage().range.end > offset);
         let Some(first) = removed.next() else { return Ok(()) };
         // A start keeps the runs after a missing one, so those must be gone first.
@@ -403,6 +412,12 @@ impl Catalog {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Returns the runs, and then the detached ones.
+    fn list_run_files(&self) -> Vec<Arc<Run>> {
+        let state = self.state.lock();
+        state.runs.iter().chain(&state.detached_runs).cloned().collect()
     }
 
     fn update_state(&self, update: impl FnOnce(&mut State)) {

@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 /// A shorter read counts as this many bytes, which also bounds the reads per second.
 const MIN_COUNTED_LEN: u64 = 64 << 10;
+/// The bytes of small keys share their pages, so they count as at most this many times their length.
+const MAX_COUNTED_FACTOR: u64 = 16;
 /// The reads of this much time may follow each other without a pause.
 const BURST_DURATION: Duration = Duration::from_millis(20);
 
@@ -59,9 +61,10 @@ impl FilterQueue {
         self.initial_keys.iter_mut().for_each(|keys| _ = keys.remove(&key_id));
     }
 
-    /// Counts a read of `len` bytes, and returns the time from which `bytes_per_second` allows it.
+    /// Counts a read of `len` bytes of one key, and returns the time from which `bytes_per_second` allows it.
     pub fn schedule_read(&mut self, now: Instant, len: u64, bytes_per_second: u64) -> Instant {
-        let seconds = len.max(MIN_COUNTED_LEN) as f64 / bytes_per_second as f64;
+        let seconds =
+            len.max(MIN_COUNTED_LEN.min(MAX_COUNTED_FACTOR * len)) as f64 / bytes_per_second as f64;
         let paced_until =
             self.paced_until.map_or(now, |it| it.max(now)) + Duration::from_secs_f64(seconds);
         self.paced_until = Some(paced_until);
@@ -87,7 +90,7 @@ mod tests {
 
     #[test]
     fn limits_the_bytes_and_the_count_of_reads() {
-        for (len, expected_seconds) in [(4096, 10), (4 * MIN_COUNTED_LEN, 40)] {
+        for (len, expected_seconds) in [(409, 1), (4096, 10), (4 * MIN_COUNTED_LEN, 40)] {
             let (mut queue, start_time) = (FilterQueue::default(), Instant::now());
             let schedule_read =
                 |now, _| queue.schedule_read(now, len, 100 * MIN_COUNTED_LEN).max(now);

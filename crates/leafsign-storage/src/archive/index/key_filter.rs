@@ -33,6 +33,8 @@ const SHARD_BITS: u32 = 4;
 const SHARDED_LEN_DIVISOR: u64 = 64;
 const MIN_SHARDED_LEN: u64 = 2 << 10;
 const MAX_READ_LEN: u64 = 256 << 10;
+/// Of a binding in a partition, with its share of a block's header.
+const MAX_ENTRY_LEN: u64 = 8;
 
 #[derive(Clone)]
 pub struct KeyFilter {
@@ -104,7 +106,7 @@ impl KeyFilter {
         self.find_shard(fingerprint).is_none_or(|shard| shard.contains(fingerprint))
     }
 
-    /// Reads the pages of `key_id` in `set` for the shard at `index`. `pace_read` precedes each read, with its length.
+    /// Reads the pages of `key_id` in `set` for the shard at `index`. `pace_read` precedes each read, with about the key's bytes in it.
     pub fn build_shard(
         &self,
         set: &PartitionSet,
@@ -129,9 +131,11 @@ impl KeyFilter {
         }
         for partition in partitions {
             let positions = partition.locate_pages(&sort_keys);
+            let own_len =
+                MAX_ENTRY_LEN * (1 + (set.count_bindings(key_id) >> partition.range.depth));
             for start in positions.clone().step_by(MAX_READ_LEN as usize) {
                 let end = positions.end.min(start + MAX_READ_LEN);
-                pace_read(end - start)?;
+                pace_read(own_len.min(end - start))?;
                 partition.scan_pages(start..end, &sort_keys, &mut |entry| {
                     shard.insert_fingerprint(entry.sort_key & FINGERPRINT_MASK);
                     Ok(())

@@ -275,16 +275,12 @@ impl RequestIndex {
         self.placeholders.list_unknown_ranges()
     }
 
-    /// Returns the offset from which the records must be indexed again.
-    pub fn take_stale_offset(&mut self) -> Option<u64> {
-        let replaced_offset = self.placeholders.find_replaced_offset(&self.catalog);
-        let repaired_gap = self.verify_gap().ok().flatten();
-        self.catalog
-            .take_stale_offset()
-            .into_iter()
-            .chain(replaced_offset)
-            .chain(repaired_gap)
-            .min()
+    /// Returns the offsets of the records that must be indexed again.
+    pub fn take_stale_offsets(&mut self) -> Vec<u64> {
+        let mut offsets = self.placeholders.list_replaced_offsets(&self.catalog);
+        offsets.extend(self.verify_gap().ok().flatten());
+        offsets.extend(self.catalog.take_stale_offsets());
+        offsets
     }
 
     /// Returns `None` while a damaged record stops the indexing, as the earlier file knows more.

@@ -20,7 +20,7 @@ pub struct PlaceholderIndex {
     offsets: HashMap<[u8; 16], HashMap<u64, u64>>,
     /// The end of each placeholder with unknown requests, by its start.
     unknown_ranges: BTreeMap<u64, u64>,
-    /// The catalog's repair count at the last [`Self::find_replaced_offset`].
+    /// The catalog's repair count at the last [`Self::list_replaced_offsets`].
     checked_repair_count: Option<u64>,
 }
 
@@ -50,21 +50,25 @@ impl PlaceholderIndex {
         self.unknown_ranges.iter().map(|(start, end)| *start..*end).collect()
     }
 
-    /// Returns the start of the first placeholder with unknown requests that another valid record has
+    /// Returns the start of each placeholder with unknown requests that another valid record has
     /// replaced. No table lists the bindings that the repair has revealed.
-    pub fn find_replaced_offset(&mut self, catalog: &Catalog) -> Option<u64> {
+    pub fn list_replaced_offsets(&mut self, catalog: &Catalog) -> Vec<u64> {
         if self.unknown_ranges.is_empty() {
-            return None;
+            return Vec::new();
         }
         let repair_count = Some(catalog.get_repair_count());
         if std::mem::replace(&mut self.checked_repair_count, repair_count) == repair_count {
-            return None;
+            return Vec::new();
         }
         let is_replaced = |range: &Range<u64>| {
             let indexed = Placeholder { range: range.clone(), requests: LostRequests::Unknown };
             Placeholder::read(&catalog.segments, range.start).is_ok_and(|it| it != Some(indexed))
         };
-        self.list_unknown_ranges().into_iter().find(is_replaced).map(|range| range.start)
+        self.list_unknown_ranges()
+            .into_iter()
+            .filter(is_replaced)
+            .map(|range| range.start)
+            .collect()
     }
 
     /// Returns the offset of the latest placeholder that has the hash of `request`.
@@ -92,11 +96,11 @@ impl Placeholder {
 }
 
 impl Catalog {
-    /// Calls `change`, after which the next lookup indexes the records from `offset` again.
+    /// Calls `change`, after which the next lookup indexes the record at `offset` again.
     pub fn invalidate_index(&self, offset: u64, change: impl FnOnce()) -> Result<()> {
-        let mut stale_offset = self.stale_offset.lock();
-        *stale_offset = Some(stale_offset.map_or(offset, |other| other.min(offset)));
-        self.remove_run_file(offset)?;
+        let mut stale_offsets = self.stale_offsets.lock();
+        stale_offsets.push(offset);
+        self.remove_covering_runs(&[offset])?;
         change();
         Ok(())
     }

@@ -122,6 +122,29 @@ proptest! {
 }
 
 #[test]
+fn placeholder_with_unknown_requests_keeps_the_later_runs() {
+    for is_index_open in [false, true] {
+        let (disk, len) = create_filled_disk(BINDING_COUNT);
+        let peer = open_archive(&disk.deep_copy(), len).unwrap().create_reader();
+        let names = list_files(&disk, RUN_PREFIX);
+        let open_source = is_index_open.then(|| open_archive(&disk, len).unwrap());
+        let file = disk.open_file(&names[0]).unwrap().unwrap();
+        file.write_at(0, &vec![0; file.get_len().unwrap() as usize]).unwrap();
+        damage_range(&disk, 20..21);
+        // A write through this handle shows in the directory only while the file has not been replaced.
+        let later_file = disk.open_file(&names[1]).unwrap().unwrap();
+        let later_len = later_file.get_len().unwrap();
+        let mut archive = open_source.unwrap_or_else(|| open_archive(&disk, len).unwrap());
+        (0..2).for_each(|_| insert_unknown_placeholders(&mut archive));
+        assert_eq!(list_hidden_numbers(&archive), [0]);
+        repair_all(&archive, &peer);
+        check_bindings(&archive, BINDING_COUNT, 1);
+        later_file.write_at(later_len, &[0]).unwrap();
+        assert_eq!(read_file(&disk, &names[1]).len() as u64, later_len + 1);
+    }
+}
+
+#[test]
 fn repairs_a_record_across_the_cut_between_two_placeholders() {
     let disk = MemoryFileSystem::new();
     let options = StorageOptions { archive_segment_len: 4 << 20, ..create_options() };
