@@ -338,24 +338,37 @@ fn measure_new_requests(
     panic!("the lookups of the requests {indexes:?} do not finish");
 }
 
-/// A follower applies an entry only after these lookups, so their bytes limit the rate that it can apply.
+/// At 12,000 requests per second, this is about 50 Mbit/s.
+const MAX_LEN_PER_REQUEST: u64 = 512;
+
+/// A follower applies an entry only after its lookups, so their bytes limit the rate that it can apply.
+fn measure_len_per_request(allows_excerpts: bool) -> u64 {
+    const REQUEST_COUNT: u64 = 32;
+    let source = create_source_with_many_pages();
+    let (mut replica, limits) =
+        (Replica::create_partial(&source), FetchLimits { allows_excerpts, ..DEMANDS_ONLY });
+    // The first batch adopts the index.
+    measure_new_requests((&mut replica, &source), limits, 0..REQUEST_COUNT);
+    let indexes = REQUEST_COUNT..2 * REQUEST_COUNT;
+    let (len, round_count) = measure_new_requests((&mut replica, &source), limits, indexes);
+    assert_eq!(round_count, 1);
+    len / REQUEST_COUNT
+}
+
 #[test]
 fn looks_up_new_requests_without_fetching_a_page_for_each() {
-    const REQUEST_COUNT: u64 = 32;
-    /// At 12,000 requests per second, this is about 50 Mbit/s.
-    const MAX_LEN_PER_REQUEST: u64 = 512;
-    let source = create_source_with_many_pages();
-    // A backup and a replica of release 0.5.0 supply only pages.
-    for allows_excerpts in [true, false] {
-        let (mut replica, limits) =
-            (Replica::create_partial(&source), FetchLimits { allows_excerpts, ..DEMANDS_ONLY });
-        // The first batch adopts the index.
-        measure_new_requests((&mut replica, &source), limits, 0..REQUEST_COUNT);
-        let indexes = REQUEST_COUNT..2 * REQUEST_COUNT;
-        let (len, round_count) = measure_new_requests((&mut replica, &source), limits, indexes);
-        assert_eq!(len <= REQUEST_COUNT * MAX_LEN_PER_REQUEST, allows_excerpts, "{len} bytes");
-        assert_eq!(round_count, 1);
-    }
+    let len = measure_len_per_request(true);
+    assert!(len <= MAX_LEN_PER_REQUEST, "{len} bytes per request");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a backup supplies a page per new request")]
+fn known_issue_looks_up_new_requests_without_reading_a_page_of_the_backup_for_each() {
+    let len = measure_len_per_request(false);
+    assert!(
+        len <= MAX_LEN_PER_REQUEST,
+        "known issue: a backup supplies a page per new request: {len} bytes"
+    );
 }
 
 /// Each excerpt costs the source a read of its disk.
