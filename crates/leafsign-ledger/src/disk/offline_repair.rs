@@ -80,8 +80,10 @@ impl StoppedDirectory {
         let has_mark = match self.state.history.contains(&mark, &records) {
             Err(error @ StorageError::Io { .. }) => return Err(error.into()),
             _ if mark.position.index >= self.state.history.get_next_index() => None,
-            // The hash can be in a record that no disk has.
-            result => result.ok().flatten().or(self.assumes_same_history.then_some(true)),
+            // The hash can be in a record that no disk has. One epoch has one committed entry at each position.
+            result => (result.ok().flatten())
+                .or(self.state.get_coverage().is_kept(mark.position).then_some(true))
+                .or(self.assumes_same_history.then_some(true)),
         };
         // Only a restore forks the committed entries.
         let is_same_branch =

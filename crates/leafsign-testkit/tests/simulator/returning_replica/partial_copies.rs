@@ -352,23 +352,37 @@ fn completes_no_partial_copy_from_a_history_that_a_restore_has_dropped() {
     });
 }
 
-/// The hash of the snapshot's mark is in an unfetched block, which holds those of 4,096 entries.
+/// Returns a partial copy after a restore that has kept the snapshot's entries. The hash of the snapshot's
+/// mark is in an unfetched block, which holds those of 4,096 entries.
+fn replace_disk_after_restore(world: &mut World) -> Outcome<Slot> {
+    sign_old_requests(world)?;
+    world.inject_fault(Fault::TakeSnapshot);
+    world.run_for(2000)?;
+    take_backup(world)?;
+    drop_frames_in_flight(world)?;
+    restore_backup(world, 1)?;
+    while world.list_statuses().all(|it| it.applied.is_none_or(|mark| mark.position.index < 4200)) {
+        keep_signing(world, 5000)?;
+    }
+    Ok(replace_disk(world)?.1)
+}
+
+#[test]
+fn completes_a_partial_copy_from_a_snapshot_that_a_restore_has_kept() {
+    let report = run_scenario(0, create_partial_settings(), |world: &mut World| {
+        let slot = replace_disk_after_restore(world)?;
+        assert!(world.complete_partial_copy(slot, &[(0, slot)], false).unwrap().supplied_len > 0);
+        Ok(())
+    });
+    assert_eq!(report.violation, None);
+}
+
+/// Below cluster version 6, the state does not show where the restore has cut the history.
 #[test]
 fn completes_a_partial_copy_from_before_a_restore_only_with_the_operator_s_assumption() {
-    let report = run_scenario(0, create_partial_settings(), |world: &mut World| {
-        sign_old_requests(world)?;
-        world.inject_fault(Fault::TakeSnapshot);
-        world.run_for(2000)?;
-        take_backup(world)?;
-        drop_frames_in_flight(world)?;
-        restore_backup(world, 1)?;
-        while world
-            .list_statuses()
-            .all(|it| it.applied.is_none_or(|mark| mark.position.index < 4200))
-        {
-            keep_signing(world, 5000)?;
-        }
-        let (_, slot) = replace_disk(world)?;
+    let settings = Settings { first_version: 5, ..create_partial_settings() };
+    let report = run_scenario(0, settings, |world: &mut World| {
+        let slot = replace_disk_after_restore(world)?;
         let error = world.complete_partial_copy(slot, &[(0, slot)], false).unwrap_err();
         assert!(error.to_string().contains("--assume-same-history"), "{error}");
         assert!(world.complete_partial_copy(slot, &[(0, slot)], true).unwrap().supplied_len > 0);
