@@ -46,4 +46,6 @@ A transfer that starts beside the flows needs about 10 s to reach its share. On 
 
 With `link-run emulate` at 10 MB/s and 80 ms beside one real CUBIC flow, that version raised bulk from 0.20 to 2.12 MB/s. The log's round trip had a p99 of 305 and 310 ms (one run each, 25 s).
 
+On the emulated regions, the replica of the finding was ready after 12 s, and after 24 s beside 40 flows with 0.1% loss. One run of the build before the fix took 21 s, so that test alone proves little.
+
 **Tests.** `bulk_shares_a_long_queue_with_tcp_flows` and `bulk_progresses_between_busy_hosts` fail without the fix. `bulk_yields_to_the_log_of_another_link_and_builds_no_queue_with_its_bulk` failed with the last variant above.

@@ -26,7 +26,7 @@ A reply that had waited for longer than `max_clock_error_ms` was dropped, as if 
 
 The state stays `ready` meanwhile, with a warning. The replicas' counts are up to 2 s old, so `degraded` would have flickered after a restore.
 
-**Result.** On the link of 250 kB/s nothing reset in one run of 170 s, and the replica had 22 files about 130 s after its catch-up.
+**Result.** On the link of 250 kB/s nothing reset in one run of 170 s, and the replica had 22 files about 130 s after its catch-up. In one run of the rolling replacement, every replica had all 275 files at the end, and none of 315,049 requests failed afterwards.
 
 **Cost.** A review visits every key, at most every 2 s and off the replica's thread. A waiting signer's tree is requested from one peer after another, so a peer without it costs a round trip. A partial copy fetches only such trees, since it lacks the roots that verify the others.
 

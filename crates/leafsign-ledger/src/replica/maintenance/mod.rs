@@ -8,6 +8,7 @@ mod leaf_fetches;
 mod leaf_reviews;
 mod log_erasure;
 mod prefix;
+mod reply_timeout;
 mod scrub;
 
 pub use self::archive_report::ArchiveReport;

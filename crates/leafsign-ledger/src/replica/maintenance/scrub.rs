@@ -13,9 +13,10 @@ use leafsign_protocol::operator::{OperatorReply, OperatorReplyFrame, RangeState}
 use leafsign_protocol::{Slot, TreeId};
 
 use super::archive_report::{ArchiveReport, RangeList};
+use super::reply_timeout::ReplyTimeout;
 use crate::state::AcceptedLosses;
 use crate::storage::{MissingRanges, ScrubCursor};
-use crate::timing::{SCRUB_INTERVAL, SCRUB_PERIOD, STEP_TIMEOUT};
+use crate::timing::{SCRUB_INTERVAL, SCRUB_PERIOD};
 
 /// Bytes per step, unless a pass would then take longer than [`SCRUB_PERIOD`].
 const MIN_STEP_BYTES: u64 = 1 << 20;
@@ -30,6 +31,8 @@ const TREE_CHECK_DURATION: Duration = Duration::from_secs(10);
 pub struct Scrub {
     cursor: ScrubCursor,
     step: Step,
+    /// It starts anew once nothing is damaged.
+    timeout: ReplyTimeout,
     /// By the offset of each damaged record. Each request for a record goes to the next peer.
     request_counts: BTreeMap<u64, usize>,
     /// The first lost record without a placeholder, in the previous step and in the latest.
@@ -88,7 +91,7 @@ enum Step {
     Waiting { until: Duration },
     Verifying,
     Repairing { offset: u64 },
-    Requesting { sequence: u64, install_count: u64, offset: u64, deadline: Duration },
+    Requesting { sequence: u64, install_count: u64, offset: u64, sent_at: Duration },
 }
 
 impl Scrub {
@@ -97,6 +100,7 @@ impl Scrub {
         Self {
             cursor: ScrubCursor::new(entropy.checked_rem(archive_len).unwrap_or(0)),
             step: Step::Waiting { until: now },
+            timeout: ReplyTimeout::default(),
             request_counts: BTreeMap::new(),
             unindexed_offsets: [None; 2],
             tree_check_times: BTreeMap::new(),
@@ -223,7 +227,7 @@ impl Scrub {
     }
 
     pub fn awaits_reply(&self, frame: &OperatorReplyFrame) -> bool {
-        matches!(self.step, Step::Requesting { sequence, .. } if sequence == frame.sequence)
+        self.timeout.is_unanswered(frame.sequence)
     }
 
     /// Starts the next step early, because a read has failed.
@@ -253,9 +257,10 @@ impl Scrub {
     }
 
     pub fn poll(&mut self, now: Duration, archive_len: u64) -> Option<ScrubEvent> {
-        let (Step::Waiting { until: deadline } | Step::Requesting { deadline, .. }) = self.step
-        else {
-            return None;
+        let deadline = match self.step {
+            Step::Waiting { until } => until,
+            Step::Requesting { sent_at, .. } => sent_at + self.timeout.get_timeout(),
+            Step::Verifying | Step::Repairing { .. } => return None,
         };
         if now < deadline {
             return None;
@@ -278,6 +283,9 @@ impl Scrub {
         (install_count, sources): (u64, &[Slot]),
     ) -> Option<ScrubEvent> {
         self.cursor = cursor;
+        if damaged_offsets.is_empty() {
+            self.timeout = ReplyTimeout::default();
+        }
         self.request_counts.retain(|offset, _| damaged_offsets.contains(offset));
         for offset in damaged_offsets {
             self.request_counts.entry(offset).or_insert_with(|| {
@@ -294,7 +302,13 @@ impl Scrub {
         frame: OperatorReplyFrame,
         sources: &[Slot],
     ) -> Option<ScrubEvent> {
-        let Step::Requesting { install_count, offset, .. } = self.step else { return None };
+        self.timeout.record_reply(now, frame.sequence);
+        let Step::Requesting { sequence, install_count, offset, .. } = self.step else {
+            return None;
+        };
+        if sequence != frame.sequence {
+            return None;
+        }
         let (records, is_verified) = match frame.result {
             Ok(OperatorReply::Archive(records)) => (records, true),
             Ok(OperatorReply::Chunk(records)) => (records, false),
@@ -344,8 +358,8 @@ impl Scrub {
         self.request_counts.insert(offset, request_count + 1);
         let sequence = self.next_sequence;
         self.next_sequence = sequence.wrapping_add(1);
-        self.step =
-            Step::Requesting { sequence, install_count, offset, deadline: now + STEP_TIMEOUT };
+        self.step = Step::Requesting { sequence, install_count, offset, sent_at: now };
+        self.timeout.record_request(now, sequence);
         Some(ScrubEvent::Request { peer, sequence, offset })
     }
 }
@@ -356,6 +370,7 @@ mod tests {
 
     use super::*;
     use crate::storage::{Archive, MemoryFileSystem, StorageOptions};
+    use crate::timing::STEP_TIMEOUT;
 
     const START: Duration = Duration::ZERO;
     const SOURCES: &[Slot] = &[Slot(2), Slot(1)];
@@ -394,6 +409,27 @@ mod tests {
             event = scrub.handle_reply(START, frame, SOURCES);
         }
         assert_eq!(peers, SOURCES);
+    }
+
+    /// A reply has up to 4 MiB, which take 17 s at 250 kB/s.
+    #[test]
+    fn repairs_a_record_over_a_link_that_is_slower_than_the_first_timeout() {
+        let (mut scrub, mut replies) = (Scrub::new(START, 0, 0), Vec::<(Duration, u64)>::new());
+        let is_repaired = (0..120).map(Duration::from_secs).any(|now| {
+            if scrub.poll(now, 0).is_some()
+                && let Some(ScrubEvent::Request { sequence, .. }) =
+                    scrub.handle_scrubbed(now, ScrubCursor::new(0), [64].into(), (0, SOURCES))
+            {
+                let start = replies.last().map_or(now, |(time, _)| now.max(*time));
+                replies.push((start + Duration::from_secs(17), sequence));
+            }
+            replies.iter().filter(|(time, _)| *time == now).any(|&(_, sequence)| {
+                let result = Ok(OperatorReply::Archive(Bytes::new()));
+                let frame = OperatorReplyFrame { sequence, result };
+                scrub.awaits_reply(&frame) && scrub.handle_reply(now, frame, SOURCES).is_some()
+            })
+        });
+        assert!(is_repaired && replies.len() <= 4, "{replies:?}");
     }
 
     #[test]
