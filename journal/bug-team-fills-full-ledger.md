@@ -27,3 +27,13 @@ A team's approval requests could add megabytes a second to the archive. Each tea
 **Cost.** The state and the log of version 6 change. An ended token keeps its room in the table until its removal. A new leader starts with full budgets. At version 5 a deletion still removes all tokens at once.
 
 **Tests.** `ended_credentials::team_bounds::*`
+
+## A campaign of approved messages
+
+The binary searches were not enough. While one team signed 50,000 approved messages, another team's median latency was 0.20 to 0.25 s in four runs, with up to four elections. Without the requirement it was 0.06 s in two runs. All runs had an optimized debug build, on a machine with a load of 45 to 80.
+
+A profile had over 40% of all samples in those searches, on the leader's and the appliers' threads: 50 approvals cost 500 comparisons per check. Each approval now has a bit filter with its own hash, which lets about one absent digest in 64 through. The median was then 0.04 and 0.08 s in two runs, without an election.
+
+**Cost.** 8 to 16 bytes of memory per approved message. No format changes.
+
+**Test.** `finds_every_copy_and_searches_for_few_absent_digests`

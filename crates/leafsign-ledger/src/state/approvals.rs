@@ -1,5 +1,6 @@
 //! The requested approvals, with their votes and what they have allowed so far.
 
+mod message_lookup;
 mod version_5;
 
 use std::ops::Bound;
@@ -11,6 +12,7 @@ use leafsign_protocol::{MessageDigest, Refusal, TeamId, encode};
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Serialize};
 
+use self::message_lookup::MessageLookup;
 pub use self::version_5::Version5Approvals;
 use super::decision::access::{ApprovalRequest, ApprovalTime, Quorum, Subject};
 use super::decision::{AdminEvent, SignItem, TokenLogin};
@@ -37,9 +39,9 @@ pub struct Approval {
     is_expired: bool,
     /// The change that it allows, from cluster version 6 on.
     pub(super) events: Option<Arc<[AdminEvent]>>,
-    /// The indexes of its messages, in the order of their digests. The first search computes them.
+    /// The first search computes it.
     #[serde(skip)]
-    sorted_indexes: OnceLock<Arc<[u32]>>,
+    lookup: OnceLock<Arc<MessageLookup>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,15 +109,9 @@ impl Approval {
         messages: &[(MessageDigest, String)],
         digest: &MessageDigest,
     ) -> impl Iterator<Item = usize> {
-        let get_digest = move |index: &u32| &messages[*index as usize].0;
-        let indexes = self.sorted_indexes.get_or_init(|| {
-            let mut indexes = Vec::from_iter(0..messages.len() as u32);
-            indexes.sort_by_key(|index| get_digest(index));
-            indexes.into()
-        });
-        let start = indexes.partition_point(|index| get_digest(index) < digest);
-        let matches = indexes[start..].iter().take_while(move |index| get_digest(index) == digest);
-        matches.map(|index| *index as usize).filter(|index| !self.used_flags[*index])
+        let lookup =
+            self.lookup.get_or_init(|| MessageLookup::new(self.request.id, messages).into());
+        lookup.list_indexes(messages, digest).filter(|index| !self.used_flags[*index])
     }
 
     fn list_voter_ids(&self) -> impl Iterator<Item = u64> {
@@ -255,7 +251,7 @@ impl Approvals {
             used_flags: vec![false; flag_count],
             is_expired: false,
             events,
-            sorted_indexes: OnceLock::new(),
+            lookup: OnceLock::new(),
             request,
         };
         self.approvals.insert_mut((team_id, id), approval);

@@ -58,7 +58,7 @@ impl From<Version5Approvals> for Approvals {
             used_flags: approval.used_flags,
             is_expired: false,
             events: None,
-            sorted_indexes: Default::default(),
+            lookup: Default::default(),
         };
         let approvals = approvals.into_iter().map(|(key, approval)| (key, convert(approval)));
         Self { approvals: approvals.collect(), team_ids, voters: Default::default() }

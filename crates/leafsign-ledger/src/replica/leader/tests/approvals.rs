@@ -370,6 +370,22 @@ fn rise_to_version_6_ends_each_vote_whose_token_is_revoked_or_removed() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the vote of a revoked token counts")]
+fn known_issue_rise_to_version_6_ends_the_vote_of_a_removed_token_beside_a_second_one() {
+    let mut harness = Harness::with_approvers(5);
+    let (id, voter) = (harness.request_message(), harness.log_in_person("mal", "contractors"));
+    harness.run_admin(voter, AdminRequest::Approve(id)).unwrap();
+    harness.log_in_person("mal", "staff");
+    harness.cast_votes(id, &STAFF[..1]);
+    harness.run_admin(ADMIN_TOKEN, revoke_token("security", voter)).unwrap();
+    harness.leader.entry.decide(Decision::RemoveTokens { token_hashes: vec![voter] });
+    harness.leader.entry.decide(Decision::RaiseVersion { cluster_version: 6 });
+    harness.commit();
+    let state = harness.get_approval_state(id);
+    assert_eq!(state, ApprovalState::Pending, "known issue: the vote of a revoked token counts");
+}
+
+#[test]
 fn retired_key_needs_no_approvals_and_voids_its_open_ones() {
     let mut harness = Harness::with_approvers(6);
     let id = harness.request_message();
