@@ -21,6 +21,7 @@ A key got its filter only once its recent lookups had paid for the build, howeve
 - Every key that is not exhausted competes for the memory from the start on. Its weight is its recent lookups plus a sixteenth of its peak rate. The runs' filters are loaded in advance too, since their absence costs up to twelve reads per request.
 - `max_filter_read_rate` bounds the bytes and the count of those reads. Counting every read as 64 KiB would have made a restart with 10,000 small keys take 100 s (computed), although their filters share a few pages. So a key counts at most 16 times its own bytes.
 - A replica reports how many keys of its first review still lack filters, and `cluster status --wait` waits for 0. Later reviews do not count, since keys that compete for memory can cause builds for ever.
+  The first version kept the timeout of 60 s, and a model-made test showed the runbooks failing on a healthy ledger above 2 billion bindings. Without `--timeout`, the command now waits while the build advances.
 - The review visits every key, so it runs on a worker, and outside the lock that lookups take.
 
 Two more mistakes were nearby:

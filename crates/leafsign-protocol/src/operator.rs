@@ -541,6 +541,9 @@ pub struct ReplicaStatus {
     /// `None` from wire version 6, and before cluster version 5.
     #[serde(default)]
     pub leaf_hashes: Appended<Option<LeafHashStatus>>,
+    /// The reads so far for the filters of `unfiltered_key_count`, which show that their build advances.
+    #[serde(default)]
+    pub filter_read_count: Appended<u64>,
 }
 
 /// What a replica lacks of the leaf hashes of the trees that are built and not spent.

@@ -26,6 +26,7 @@ use tokio::time::{sleep, timeout};
 use crate::output::quote_path;
 use crate::secrets::generate_secret;
 
+const DEFAULT_TIMEOUT_SECONDS: u32 = 60;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -43,9 +44,9 @@ pub struct OperatorOptions {
     /// The operator.toml from `cluster init` or `dev`
     #[arg(long, env = "LEAFSIGN_OPERATOR_CONFIG", value_name = "FILE")]
     pub operator_config: PathBuf,
-    /// How long to wait for nodes that are starting or unreachable
-    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
-    pub timeout: u32,
+    /// How long to wait for nodes that are starting or unreachable; 60 by default
+    #[arg(long, value_name = "SECONDS")]
+    pub timeout: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -93,7 +94,11 @@ pub(crate) use expect_reply;
 
 impl OperatorOptions {
     pub async fn connect(&self) -> anyhow::Result<Operator> {
-        Operator::connect(&self.operator_config, Duration::from_secs(self.timeout.into())).await
+        Operator::connect(
+            &self.operator_config,
+            Duration::from_secs(self.timeout.unwrap_or(DEFAULT_TIMEOUT_SECONDS).into()),
+        )
+        .await
     }
 }
 

@@ -110,6 +110,7 @@ impl Replica {
             membership: Appended(Some(self.describe_membership())),
             expired_signers: Appended(self.signers.list_expired_names()),
             unfiltered_key_count: Appended(0),
+            filter_read_count: Appended(0),
             leaf_hashes: Appended(self.describe_leaf_hashes()),
             pending_move: Appended(self.describe_pending_move()),
             archive_verification: Appended(self.describe_prefix_verification()),

@@ -147,6 +147,7 @@ impl Applier {
             if let Some(generation) = &mut status.generation.0 {
                 generation.lacks_sectors_backup = state.lacks_sectors_backup();
             }
+            status.filter_read_count.0 = context.get_archive().count_initial_filter_reads();
             status.unfiltered_key_count.0 = context.get_archive().count_unfiltered_keys() as u64;
             if is_ready {
                 status.audit_head = Some(state.audit_head.wait_for_head());

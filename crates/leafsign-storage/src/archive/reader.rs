@@ -37,6 +37,11 @@ impl ArchiveReader {
         self.catalog.count_unfiltered_keys()
     }
 
+    /// Returns the reads so far for the keys of [`Self::count_unfiltered_keys`].
+    pub fn count_initial_filter_reads(&self) -> u64 {
+        self.catalog.count_initial_filter_reads()
+    }
+
     /// Returns whole, verified records from `offset` that end by `end`: as many as fit in
     /// `max_len` bytes, but at least one. Returns no bytes if `offset == end`.
     pub fn read_raw(&self, offset: u64, end: u64, max_len: usize) -> Result<Vec<u8>> {

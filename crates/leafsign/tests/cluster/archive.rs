@@ -273,7 +273,7 @@ fn status_waits_for_the_filters_of_a_restarted_replica() {
     fixture.assert_failure(
         "leafsign cluster status --wait --timeout 1",
         1,
-        "filters are being built on ledger-2",
+        "yet: request filters are being built on ledger-2",
     );
     node.edit_config([("max_filter_read_rate", (1 << 30).into())]);
     node.restart();

@@ -329,6 +329,10 @@ impl Catalog {
         state.filter_queue.count_initial_keys().unwrap_or(usize::from(!state.runs.is_empty()))
     }
 
+    pub fn count_initial_filter_reads(&self) -> u64 {
+        self.state.lock().filter_queue.count_initial_reads()
+    }
+
     /// Returns whether a key filter can still repeat an error of another archive's partitions.
     pub fn has_adopted_filter(&self) -> bool {
         self.state.lock().partitions.has_remote_partition()
@@ -529,6 +533,7 @@ impl Catalog {
         let options = self.state.lock().options;
         let pace_read = |len| {
             let mut state = self.state.lock();
+            state.filter_queue.record_read(key_id);
             // A simulation must not depend on the clock.
             if state.has_workers {
                 let time = state.filter_queue.schedule_read(

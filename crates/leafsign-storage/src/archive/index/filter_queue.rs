@@ -17,6 +17,8 @@ pub struct FilterQueue {
     /// The keys of the first review whose builds have not ended, or `None` before that review. Later
     /// reviews add none, since keys that compete for memory can cause builds for ever.
     initial_keys: Option<BTreeSet<u64>>,
+    /// Of the reads for `initial_keys`.
+    initial_read_count: u64,
     /// The time by which the rate allows the reads so far.
     paced_until: Option<Instant>,
 }
@@ -29,6 +31,15 @@ impl FilterQueue {
     /// Returns how many keys lack the filters that were due at the first review, or `None` before it.
     pub fn count_initial_keys(&self) -> Option<usize> {
         self.initial_keys.as_ref().map(BTreeSet::len)
+    }
+
+    pub fn count_initial_reads(&self) -> u64 {
+        self.initial_read_count
+    }
+
+    pub fn record_read(&mut self, key_id: u64) {
+        self.initial_read_count +=
+            u64::from(self.initial_keys.as_ref().is_some_and(|keys| keys.contains(&key_id)));
     }
 
     /// Makes the next review count as the first.

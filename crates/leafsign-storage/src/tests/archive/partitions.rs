@@ -220,6 +220,7 @@ fn idle_keys_get_their_filters_after_a_start_and_keep_them() {
         archive.wait_for_indexes().unwrap();
     }
     assert_eq!(archive.create_reader().count_unfiltered_keys(), 0);
+    assert!(archive.create_reader().count_initial_filter_reads() > 2);
     let read_count = count_new_reads(&disk, &mut archive, 100_000);
     assert!(read_count < 5, "{read_count} reads for 100 requests");
     check_old_bindings(&archive, COUNT);

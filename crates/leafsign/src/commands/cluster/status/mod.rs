@@ -9,6 +9,7 @@ mod sectors;
 mod signers;
 mod text;
 mod tolerance;
+mod waiting;
 mod warnings;
 
 use std::cmp::Reverse;
@@ -27,16 +28,19 @@ use serde::Serialize;
 use self::advice::{assess_cluster, list_voter_slots};
 use self::signers::{SignerRow, merge_signers};
 use self::tolerance::{FaultTolerance, assess_tolerance};
+use self::waiting::{ProgressMonitor, describe_pending_work};
 use self::warnings::list_warnings;
 use crate::GlobalOptions;
 use crate::operator::{Operator, OperatorOptions};
 use crate::output::print_outcome;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// `--wait` says what it waits for after this time.
+const NOTICE_DELAY: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Wait until every replica is ready, votes and has its request filters and leaf hashes, every store is current, and a signer has a session
+    /// Wait until every replica is ready, votes and has its request filters and leaf hashes, every store is current, and a signer has a session. Without --timeout, wait for as long as the filters or the hashes advance
     #[arg(long)]
     wait: bool,
     #[command(flatten)]
@@ -98,22 +102,53 @@ pub struct ReplicaRow {
 
 pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
     let operator = args.operator.connect().await?;
-    let is_expected = |status: &ClusterStatus| {
-        let statuses = Vec::from_iter(status.replicas.iter().filter_map(|row| row.status.as_ref()));
-        !args.wait
-            || status.state == State::Ready
-                && archive::describe_missing_filters(&statuses).is_none()
-                && statuses.iter().all(|it| leaf_hashes::describe_wait(it, &statuses).is_none())
+    let start_time = Instant::now();
+    let mut status = match args.wait {
+        true => wait_for_readiness(&operator, args.operator.timeout.is_none()).await,
+        false => ClusterStatus::collect(&operator).await,
     };
-    let mut status = ClusterStatus::wait_until(&operator, operator.timeout, is_expected).await;
+    let elapsed = Duration::from_secs(start_time.elapsed().as_secs());
     let slots = status.replicas.iter().filter_map(|row| Some(row.status.as_ref()?.id.slot));
     status.warnings.extend(super::links::list_link_warnings(&operator, slots).await);
-    if !is_expected(&status) {
-        bail!("the cluster is not ready after {:?}\n{status}", operator.timeout);
+    if args.wait && status.state != State::Ready {
+        bail!("the cluster is not ready after {elapsed:?}\n{status}");
+    }
+    if args.wait
+        && let Some(cause) = describe_pending_work(&status.list_statuses())
+    {
+        bail!(
+            "the cluster signs, but after {elapsed:?} it cannot carry a high load yet: {cause}\n{status}"
+        );
     }
     let error =
         status.replicas.iter().all(|row| row.status.is_none()).then_some("no replica answers");
     print_outcome(options, &status, error, ClusterStatus::to_string)
+}
+
+/// Returns the first status that is ready and has no pending work, or the last one after the timeout.
+/// With `awaits_progress`, the timeout starts again whenever that work advances in a ready cluster.
+async fn wait_for_readiness(operator: &Operator, awaits_progress: bool) -> ClusterStatus {
+    let (start_time, mut monitor) = (Instant::now(), ProgressMonitor::default());
+    let (mut advanced_at, mut is_reported) = (start_time, false);
+    loop {
+        let status = ClusterStatus::collect(operator).await;
+        if status.state == State::Ready {
+            let statuses = status.list_statuses();
+            let Some(cause) = describe_pending_work(&statuses) else { return status };
+            if awaits_progress && monitor.record_statuses(&statuses) {
+                advanced_at = Instant::now();
+                if start_time.elapsed() >= NOTICE_DELAY
+                    && !std::mem::replace(&mut is_reported, true)
+                {
+                    eprintln!("waiting: {cause}");
+                }
+            }
+        }
+        if advanced_at.elapsed() >= operator.timeout {
+            return status;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 impl ReplicaRow {
@@ -164,6 +199,10 @@ impl ClusterStatus {
         };
         let own = statuses.iter().find(|status| status.id.slot == slot);
         advice::describe_higher_log(&statuses, slot, own.and_then(|status| status.last_log))
+    }
+
+    fn list_statuses(&self) -> Vec<&ReplicaStatus> {
+        self.replicas.iter().filter_map(|row| row.status.as_ref()).collect()
     }
 
     fn combine(replicas: Vec<ReplicaRow>) -> Self {
@@ -318,6 +357,7 @@ pub(super) mod tests {
             pending_move: Default::default(),
             expired_signers: Default::default(),
             unfiltered_key_count: Default::default(),
+            filter_read_count: Default::default(),
             leaf_hashes: Default::default(),
             regions: Default::default(),
             store_min_latencies_us: Default::default(),
