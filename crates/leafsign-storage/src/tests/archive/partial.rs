@@ -163,6 +163,25 @@ fn completed_copy_keeps_the_records_of_an_unfinished_segment() {
     assert!(segment[500..1000] == fetched[500..1000]);
 }
 
+/// The first run stops before it removes the manifest.
+#[test]
+#[should_panic(expected = "known issue: a repeated completion counts no earlier placeholder")]
+fn known_issue_repeated_completion_counts_the_placeholders_of_the_first() {
+    let mut source = Replica::create_empty(1);
+    source.archive.set_history_hash(Some(*b"hash"));
+    source.append_bindings(0..COUNT);
+    let Replica { disk, options, archive, saved_len } = Replica::create_partial(&source);
+    let (manifest, first) = (read_file(&disk, "archive-remote"), archive.plan_completion(&[]));
+    archive.complete_partial_copy(&[]).unwrap();
+    replace_file(&disk, "archive-remote", &manifest);
+    let second = open_partitioned(&disk, &options, saved_len).unwrap().plan_completion(&[]);
+    let [first_len, second_len] = [first, second].map(|it| it.unwrap().missing_len);
+    assert_eq!(
+        first_len, second_len,
+        "known issue: a repeated completion counts no earlier placeholder"
+    );
+}
+
 #[test]
 fn completion_takes_each_record_from_a_source_that_has_it_intact() {
     let [mut intact, mut damaged] = [(); 2].map(|()| Replica::create_empty(1));
