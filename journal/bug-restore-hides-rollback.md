@@ -20,7 +20,8 @@
 
 ## The same mistake elsewhere
 
-- **Release 0.5.0 could seal falsely.** A recreated head that lagged, beside an unreachable one, passed for a majority with every commit. The highest head now sets a bound only if every head answers, or a majority has the IDs of the data's voters. The model finds this (`catches_new_head_beside_an_unreachable_one`); it was not reproduced on real processes.
+- **Release 0.5.0 could seal falsely.** A recreated head that lagged, beside an unreachable one, passed for a majority with every commit. The highest head now sets a bound only if every head has a mark, or a majority has the IDs of the data's voters. The model finds this (`catches_new_head_beside_an_unreachable_one`); it was not reproduced on real processes.
+- **One emptied store made a restore cover its whole past,** although the other two heads held every commit. A model-made test of the first version of this fix reused 200 of 200 leaves that way. An empty head now counts like one that does not answer (`seals_after_a_restore_beside_an_emptied_store`).
 - **A follower replaced any mark from before a restore,** covered or not. If its reply came before the signer's heartbeat reached the leader, the evidence was gone. Found by reading.
 - **A restore covered a mark although its own data had another entry there.** The state now keeps the last position of each restored epoch, and compares the hashes below it.
 - **Only the keys that the data shows as used became suspect.** The first version of this fix kept that rule, and a test then left the reused key unsuspected: only dropped entries had used it. All keys are now suspect in that case.

@@ -290,13 +290,11 @@ impl State {
     }
 
     fn find_covered_position(&self, model: &CommitGapsModel, stores: u8) -> Option<Position> {
-        let mut heads = list_bits(stores).map(|store| self.heads[store]);
-        let voter_count = heads.clone().filter(|head| !head.is_new).count();
-        let has_all_commits = stores == ALL_STORES
-            || is_majority(voter_count, STORE_COUNT)
-            || model.has_mutant(Mutant::CountsNewHead);
-        let has_all_marks = heads.all(|head| head.mark.is_some());
-        self.find_highest_mark(stores).filter(|_| has_all_marks && has_all_commits)
+        let heads = list_bits(stores).map(|store| self.heads[store]).filter(|it| it.mark.is_some());
+        let is_voter = |head: &Head| !head.is_new || model.has_mutant(Mutant::CountsNewHead);
+        let has_all_commits = heads.clone().count() == STORE_COUNT
+            || is_majority(heads.filter(is_voter).count(), STORE_COUNT);
+        self.find_highest_mark(stores).filter(|_| has_all_commits)
     }
 
     /// Adds the gaps in the record of `store` to `gaps`. `started_epoch` has an entry.

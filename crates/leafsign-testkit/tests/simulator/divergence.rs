@@ -400,6 +400,15 @@ fn seals_after_a_restore_whose_heads_were_below_the_lost_mark() {
     assert!(is_sealed_after_restore(|_| Ok(())));
 }
 
+/// The other two heads hold every commit of these stores.
+#[test]
+fn seals_after_a_restore_beside_an_emptied_store() {
+    assert!(is_sealed_after_restore(|world| {
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Store(2)]));
+        Ok(())
+    }));
+}
+
 fn restore_with_intact_stores(
     world: &mut World,
     backup: usize,

@@ -209,18 +209,18 @@ impl StoresReport {
     /// Returns the highest mark, unless a head that may have held a higher one is missing.
     ///
     /// A majority of `slot_count` heads holds every commit only if each has always been a voter. A head
-    /// that `members` lacks may have replaced a lost one, and lag behind a head that does not answer.
+    /// that `members` lacks may have replaced a lost one, and lag behind a head that is missing or
+    /// does not answer.
     pub fn find_covered_position(
         &self,
         slot_count: usize,
         members: &Members,
     ) -> Option<LogPosition> {
-        let has_all_marks = self.records.iter().all(|record| record.format != RecordFormat::V1)
-            && self.heads.iter().all(|head| head.is_some_and(|head| head.mark.is_some()));
-        let voter_count = self.list_heads().filter(|head| members.is_voter(head.id)).count();
-        let has_all_commits =
-            self.heads.len() == slot_count || is_majority(voter_count, slot_count);
-        self.find_highest_mark().filter(|_| has_all_marks && has_all_commits)
+        let marked_heads = self.list_heads().filter(|head| head.mark.is_some());
+        let voter_count = marked_heads.clone().filter(|head| members.is_voter(head.id)).count();
+        let has_all_commits = self.records.iter().all(|record| record.format != RecordFormat::V1)
+            && (marked_heads.count() == slot_count || is_majority(voter_count, slot_count));
+        self.find_highest_mark().filter(|_| has_all_commits)
     }
 
     /// Returns the highest epoch that has claimed a record or a head.
