@@ -21,10 +21,13 @@ The leader's limit on assigned bytes therefore bounded nothing. The duplicates s
 
 - The leader records which connections build a slice. Only those renew it, and a result removes its sender. So a result that the leader had to drop still times out.
 - The signer keeps its results, and sends them through a window of 0.5 s. Waiting results count against its capacity, except for urgent jobs.
-- Listing a result would let a slow signer keep an urgent slice for long. After 2 s, a signer without jobs gets it too.
+- Listing a result would let a slow signer keep an urgent slice for long. After 2 s, a signer without an urgent job gets it too.
 - The leader's queue of results was first-in, first-out too. The trees of the next 10 s now pass the others.
 
 With a leader of release 0.5.0, a result ends at the next reply, as before.
+
+An independent try held, but saw a signer behind 24 to 30 kB/s build five times what its link carried. By reading, its results passed a fixed timeout of 10 s in the link's queue, and it then sent a whole window more.
+That timeout now doubles, and resets the window. The try was not repeated.
 
 ## Cost
 

@@ -17,7 +17,8 @@ const TARGET_DELAY: Duration = Duration::from_millis(500);
 const MIN_WINDOW_BYTES: usize = 32 << 10;
 /// More than a thread builds within [`TARGET_DELAY`] at W8.
 const MAX_WINDOW_BYTES_PER_THREAD: usize = 1 << 20;
-/// If a result has been the link's next for this long, all sent ones count as lost.
+/// If a result has been the link's next for this long, all sent ones count as lost. They may still be in
+/// the link's queue, so the timeout then doubles. It is also at least twice the time of the previous result.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
@@ -28,6 +29,7 @@ pub(super) struct TreeResults {
     window: DelayWindow,
     /// When the first of `sent` became the first.
     progress_at: Duration,
+    stall_timeout: Duration,
 }
 
 #[derive(Clone)]
@@ -43,7 +45,13 @@ impl TreeResults {
     pub fn new(thread_count: usize) -> Self {
         let limits = MIN_WINDOW_BYTES..=MAX_WINDOW_BYTES_PER_THREAD * thread_count;
         let window = DelayWindow::new(TARGET_DELAY, limits).start_at_min_limit();
-        Self { waiting: Vec::new(), sent: Vec::new(), window, progress_at: Duration::ZERO }
+        Self {
+            waiting: Vec::new(),
+            sent: Vec::new(),
+            window,
+            progress_at: Duration::ZERO,
+            stall_timeout: STALL_TIMEOUT,
+        }
     }
 
     pub fn list_job_ids(&self) -> impl Iterator<Item = TreeJobId> {
@@ -103,6 +111,7 @@ impl TreeResults {
     pub fn remove_results(&mut self, now: Duration, is_ended: impl Fn(&TreeJobId, Slot) -> bool) {
         self.waiting.retain(|result| !is_ended(&result.job_id, result.issuer));
         if self.sent.first().is_some_and(|(it, _)| is_ended(&it.job_id, it.issuer)) {
+            self.stall_timeout = STALL_TIMEOUT.max(2 * now.saturating_sub(self.progress_at));
             self.progress_at = now;
         }
         for (_, permit) in self.sent.extract_if(.., |(it, _)| is_ended(&it.job_id, it.issuer)) {
@@ -116,8 +125,10 @@ impl TreeResults {
     }
 
     pub fn expire_results(&mut self, now: Duration) {
-        if now >= self.progress_at + STALL_TIMEOUT {
+        if !self.sent.is_empty() && now >= self.progress_at + self.stall_timeout {
             self.cancel_sent_results(|_| true);
+            self.window = self.window.clone().start_at_min_limit();
+            self.stall_timeout *= 2;
         }
     }
 

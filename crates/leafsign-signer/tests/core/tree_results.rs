@@ -90,3 +90,13 @@ fn builds_on_every_core_until_requests_arrive_and_ends_an_unneeded_job() {
     outputs.for_each(|output| harness.handle_input(Input::JobFinished(output)));
     assert!(harness.jobs.is_empty());
 }
+
+#[test]
+fn waits_twice_as_long_for_the_result_after_one_that_has_timed_out() {
+    let mut harness = start_with_results();
+    let sent_results = [5000, 10_000, 10_000, 10_000].map(|delay_ms| {
+        harness.advance_ms(delay_ms);
+        take_results(&mut harness)
+    });
+    assert_eq!(sent_results, [vec![0], vec![32], vec![], vec![64]]);
+}

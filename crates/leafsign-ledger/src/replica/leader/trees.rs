@@ -26,7 +26,7 @@ const MIN_BUILD_AHEAD_LEAVES: u64 = 1024;
 const MAX_TREES_AHEAD: u64 = 1024;
 /// A job that no heartbeat lists for this long, and that has no result, goes to another signer.
 const JOB_TIMEOUT: Duration = Duration::from_millis(1200);
-/// An urgent job that has had no result for this long also goes to a signer without jobs, since its
+/// An urgent job that has had no result for this long also goes to a signer without one, since its
 /// builder or its link may be slow.
 const URGENT_JOB_TIMEOUT: Duration = Duration::from_secs(LEAD_SECONDS);
 /// Each loss of a slice doubles the signers that build it next, up to this many. A tree is useless
@@ -142,6 +142,7 @@ impl TreeWork {
         let Self { assignments, lost_slices, assigned_bytes, queue, urgent_slice_counts, .. } =
             self;
         let (mut jobs, mut capacity, mut held_leaf_count) = (Vec::new(), builder.leaf_count, 0);
+        let mut has_urgent_job = false;
         for job_id in held_jobs {
             let Some(assignment) = assignments.get_mut(job_id) else { continue };
             let Some(is_urgent) = assignment.builders.get_mut(&builder.connection) else {
@@ -159,6 +160,7 @@ impl TreeWork {
                 let seed = (&key_encryption_key.derive_signing_tree(identity, tree_index)?).into();
                 jobs.push(TreeJob { job_id: *job_id, subtree_count, seed, is_urgent: true });
             }
+            has_urgent_job |= *is_urgent;
         }
         if capacity > 0 || held_leaf_count > 0 {
             self.builder_loads.record_utilization(now, builder.utilization_percent);
@@ -192,7 +194,7 @@ impl TreeWork {
                     return Ok(jobs);
                 }
                 let job_id = TreeJobId { tree_id, first_subtree: slice_index * subtree_count };
-                let is_free = !is_busy && held_leaf_count == 0 && jobs.is_empty();
+                let is_free = !is_busy && !has_urgent_job && jobs.is_empty();
                 let has_enough_builders = assignments.get(&job_id).is_some_and(|assignment| {
                     !(assignment.missing_builder_count > 0 || is_free && assignment.is_late(now))
                         || assignment.has_result

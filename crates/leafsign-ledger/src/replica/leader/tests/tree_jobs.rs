@@ -85,15 +85,19 @@ fn gives_a_loaded_signer_only_urgent_slices_while_another_has_room() {
 fn gives_a_late_urgent_job_to_a_free_signer_too() {
     let mut harness = TreeHarness::new();
     harness.set_frontier(1024);
-    assert_eq!(harness.send_heartbeat(0, 2048), [(1, true), (2, false)]);
+    assert_eq!(harness.send_heartbeat(0, 1024), [(1, true)]);
     let issued_at = harness.now;
+    assert_eq!(harness.send_heartbeat(1, 1024), [(2, false)]);
     let jobs = (0..50).find_map(|_| {
         assert_eq!(harness.send_heartbeat(0, 0), []);
         Some(harness.send_heartbeat(1, 2048)).filter(|jobs| !jobs.is_empty())
     });
-    assert_eq!((jobs, harness.now - issued_at), (Some(vec![(1, true)]), Duration::from_secs(2)));
+    assert_eq!(
+        (jobs, harness.now - issued_at),
+        (Some(vec![(1, true)]), Duration::from_millis(2100))
+    );
 
-    let job_id = harness.held_jobs[1][0];
+    let job_id = harness.held_jobs[1][1];
     let list_builders =
         |trees: &TreeWork| [0, 1].map(|index| trees.expects_result(ConnectionId(index), &job_id));
     let nodes = Bytes::from(vec![0; 32 << 10]);
