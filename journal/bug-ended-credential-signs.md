@@ -27,7 +27,7 @@ The first version had only the bound per rule. A model-made test showed that it 
 | A vote counted after the upgrade, although its token had been revoked before. | The rise looks up the voter's tokens of the vote's time. The vote ends if one is revoked, or none is left. | `rise_to_version_6_ends_each_vote_whose_token_is_revoked_or_removed` |
 
 Binding the token at the bootstrap would leave every existing cluster as it is. Ending it for any revocation that the log already has would lock admins out in the middle of an upgrade.
-The first attempt also obeyed the leader's own files. One replica with the files of a restored authority then revoked the token, so only a new leader's first scan does that.
+The first attempt also obeyed the leader's own files. One replica with the files of a restored authority then revoked the token. The second one waited for the log, and so left the token 2 s more than the operator's others. Now only a new series waits for the log, except in a new leader's first scan.
 
 Ending all earlier votes would be simplest, but would undo every approved release at an upgrade. Keeping a vote only for exactly one token failed for people who log in once per command.
 

@@ -31,4 +31,4 @@ The command (`crates/leafsign-cli/src/commands/token.rs`) has no fallback for a 
 
 **Cost.** An error can hold a secret. `Client::rotate_own_token` takes the successor as an argument.
 
-**Tests.** `token_rotation::*`
+**Tests.** `token_rotation::*`, `rotation_with_an_unknown_outcome_has_sent_the_token_that_its_caller_holds`

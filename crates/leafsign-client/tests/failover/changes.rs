@@ -99,3 +99,19 @@ async fn confirms_a_revocation_whose_first_reply_is_lost() {
         assert_eq!(result.err().map(|error| error.get_code()), expected.map(Some));
     }
 }
+
+#[tokio::test]
+async fn rotation_with_an_unknown_outcome_has_sent_the_token_that_its_caller_holds() {
+    let mut mocks = MockSigners::start(1, |request| match request.path.as_str() {
+        "/v1/time" => reply_with_json(json!({ "time_ms": 1234 })),
+        _ => Action::Refuse(ErrorCode::Unavailable),
+    })
+    .await;
+    mocks.config.timeout_ms = 3000;
+    let client = create_client(&mocks);
+    let successor = client.generate_successor();
+    let error = client.rotate_own_token(&successor).await.err().unwrap();
+    assert!(matches!(error, Error::Unavailable { .. }), "{error}");
+    let body: serde_json::Value = serde_json::from_slice(&mocks.get_posts()[0].body).unwrap();
+    assert_eq!(successor.format_token(), format!("leafsign_{}", body["secret"].as_str().unwrap()));
+}

@@ -51,13 +51,8 @@ impl LoggedRevocations {
 /// earliest one, and a revocation covers every earlier certificate of its holder. So they end with any
 /// revocation of an operator, from cluster version 6 on.
 impl LedgerState {
-    /// Returns whether `local` revokes the certificate of the bootstrap with something that the log lacks.
-    pub fn lacks_bootstrap_revocation(&self, local: &RevokedCertificates) -> bool {
-        self.revocations.find_missing(local).is_some_and(|it| self.revokes_bootstrap(&it))
-    }
-
     /// `added` has only what the log lacks.
-    pub(super) fn revokes_bootstrap(&self, added: &RevokedCertificates) -> bool {
+    pub fn revokes_bootstrap(&self, added: &RevokedCertificates) -> bool {
         let logged = self.revocations.find_authority(added);
         let series = logged.map_or(0, |logged| logged.series).max(added.series);
         let is_operator = |serial_number: &String| {

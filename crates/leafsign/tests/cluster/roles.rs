@@ -168,7 +168,8 @@ fn revoking_an_operator_certificate_revokes_the_admin_tokens_that_descend_from_i
     wait_until("the token is revoked", || {
         (!fixture.is_successful(&format!("{admin} key list"))).then_some(())
     });
-    for leafsign in [&admin, descendant] {
+    // The last one has the token of the bootstrap.
+    for leafsign in [&admin, descendant, "leafsign"] {
         fixture.assert_failure(&format!("{leafsign} key list"), 1, "HTTP 401");
     }
     fixture.run_shell(&format!(

@@ -41,13 +41,21 @@ fn reports_the_new_token_if_the_rotation_cannot_write_its_output() {
 #[test]
 fn reports_the_new_token_after_a_timeout_or_a_signal() {
     let fixture = start_fixture();
-    fixture.cluster.signers.iter().for_each(Node::kill);
     let (endpoints, ca_path) = (fixture.load_config().endpoints, fixture.cluster.get_ca_path());
     let config = format!("endpoints = {endpoints:?}\nca_file = {ca_path:?}\ntimeout_ms = 100");
     fixture.write_file("short.toml", config);
+    let leader = fixture.cluster.get_ledger(fixture.cluster.wait_for_leader());
+    let followers = fixture.cluster.ledgers.iter().filter(|node| node.name != leader.name);
+    followers.clone().for_each(|node| node.pause());
     let error = fixture.find_error(&format!("{ROTATE} --config short.toml")).unwrap();
-    assert!(error.contains("keep both tokens") && error.contains("leafsign_"), "{error}");
+    followers.for_each(|node| node.resume());
+    assert!(error.contains("keep both tokens"), "{error}");
+    // The leader's entry commits now, unless an election drops it.
+    let is_rotated = !is_token_valid(&fixture, "token");
+    save_reported_token(&fixture, &error);
+    assert!(!is_rotated || is_token_valid(&fixture, "token"), "the caller has no valid token");
 
+    fixture.cluster.signers.iter().for_each(Node::kill);
     let process = Process::new("token rotate", fixture.get_path("rotate.log"));
     process.spawn(&mut fixture.create_shell(&format!("exec {ROTATE} --output next")));
     wait_until("the token is saved", || fixture.get_path("next").exists().then_some(()));

@@ -75,9 +75,12 @@ impl Revocations {
                 || (state.tokens.is_bootstrap_revoked && !self.is_bootstrap_revoked)
         });
         let (_, unfinished_scan) = self.certificates.get_or_insert_with(|| {
-            // A restored log can lack a revocation. Later on, one replica's wrong files must end nothing.
+            // A restored log can lack a new series. Later on, one replica's files with such a series only
+            // cut that replica off. Any other revocation in them will be logged.
+            let unlogged = state.revocations.find_missing(revoked);
+            let unlogged = unlogged.filter(|it| it.series == 0 || !self.has_finished_first_scan);
             self.is_bootstrap_revoked = state.tokens.is_bootstrap_revoked
-                || (!self.has_finished_first_scan && state.lacks_bootstrap_revocation(revoked));
+                || unlogged.is_some_and(|unlogged| state.revokes_bootstrap(&unlogged));
             let needs_scan = self.is_bootstrap_revoked || !revoked.is_empty();
             (revoked.clone(), needs_scan.then(TokenScan::default))
         });
