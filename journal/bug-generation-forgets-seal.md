@@ -15,6 +15,8 @@
 | Add them to the former stores of the upgrade | Rejected. The leader fences those, and the old generation may still run. |
 | Log them, and let the leader read them (R7) | Kept. |
 
+The first version read only the record's lost mark. A model-made test started the generation from a backup of the lost history, before anything had sealed. The leader now also compares the record's gaps with the restored positions (`suspects_the_keys_once_stores_return_that_have_jumped_over_the_data`).
+
 A missing record does not end the reads, since it can return with its disk. A record that names further stores adds those, because the old history can have moved after the backup.
 
 ## Cost

@@ -11,7 +11,7 @@
 
 ## Fix
 
-A receipt has each key's IDs in the store records. The command sends those of all receipts with the request, and the restore records the unknown ones as lost keys. The existing check of imports then refuses their seeds.
+A receipt has each key's IDs in the store records, also those of the keys that its restore has lost. A model-made test found that the first version omitted those. The command sends those of all receipts with the request, and the restore records the unknown ones as lost keys. The existing check of imports then refuses their seeds.
 
 The plan carries the IDs of up to 10,000 keys. With 100,000 it already fills most of one frame, so the command then reads them from a checkpoint. A first version always did that, but a partial copy serves no checkpoint.
 

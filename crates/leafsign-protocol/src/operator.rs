@@ -345,7 +345,7 @@ pub struct RecoveryPlan {
     pub dropped: Appended<DroppedEntries>,
     /// Identify the stores that a restore claims.
     pub store_ids: Appended<std::collections::BTreeSet<u64>>,
-    /// The keys of `losses`, unless they would not fit into one frame.
+    /// The kept and the lost keys, unless they would not fit into one frame.
     pub receipt_keys: Appended<Vec<ReceiptKey>>,
 }
 

@@ -1,5 +1,7 @@
 //! Where an imported key starts, and why an import is refused (G4).
 
+use std::collections::BTreeSet;
+
 use leafsign_lms::KeyParams;
 use leafsign_protocol::operator::ReceiptKey;
 use leafsign_protocol::{Refusal, Sectors, is_mutant};
@@ -8,7 +10,7 @@ use super::check::{ApplyError, CheckFailure, ensure};
 use super::decision::NewKey;
 use super::records::Records;
 use super::{LedgerState, SectorState};
-use crate::reservations::{CeilingId, SeedId};
+use crate::reservations::{RecordedKey, SeedId};
 
 impl LedgerState {
     /// Returns the leaf at which a key starts whose leaves below `first_unused_leaf` may have signed.
@@ -72,15 +74,24 @@ impl LedgerState {
         }
     }
 
-    /// Returns what a receipt needs of each key, so that a later generation refuses to import its seed.
-    pub fn list_receipt_keys(&self) -> impl Iterator<Item = ReceiptKey> {
-        self.keys.iter().map(|key| &key.identity).filter_map(|identity| {
-            Some(ReceiptKey {
-                name: identity.name.to_string(),
-                ceiling_id: CeilingId::from_public_key(&identity.public_key).0,
-                seed_id: SeedId::from_public_key(&identity.public_key)?.0,
-            })
-        })
+    /// Returns what a receipt needs of each kept key and of `absent_keys`, so that a later generation refuses
+    /// to import their seeds. No two have the same name.
+    pub fn list_receipt_keys(
+        &self,
+        absent_keys: impl IntoIterator<Item = RecordedKey>,
+    ) -> Vec<ReceiptKey> {
+        let identities = self.keys.iter().map(|key| &key.identity);
+        let kept_keys = identities.map(|it| RecordedKey {
+            name: it.name.clone(),
+            ..RecordedKey::from_public_key(&it.public_key, 0)
+        });
+        let mut names = BTreeSet::new();
+        let keys = kept_keys.chain(absent_keys).filter_map(|key| {
+            let name = Some(key.format_name()).filter(|name| names.insert(name.clone()));
+            let name = name.unwrap_or_else(|| hex::encode(key.id.0));
+            Some(ReceiptKey { name, ceiling_id: key.id.0, seed_id: key.seed_id?.0 })
+        });
+        keys.collect()
     }
 
     /// Adds a frozen key. Its ceiling stays 0, since the stores do not hold the key yet (S1).

@@ -329,6 +329,24 @@ fn reads_the_sealed_stores_after_a_restore_and_suspects_no_later_key() {
     assert_eq!(list_suspect_names(&statuses), [MAIN_KEY, IDLE_KEY, UNUSED_KEY]);
 }
 
+/// No node has sealed the ledger, but the backup ends in the gap of the old stores' first election.
+#[test]
+fn suspects_the_keys_once_stores_return_that_have_jumped_over_the_data() {
+    let statuses = run_to_result(|world| {
+        roll_back(world, false, 600_000)?;
+        recover_nothing_lost(world)?;
+        keep_signing(world, 2000)?;
+        isolate(world, (0..3).map(NodeId::Store).collect(), 120_000);
+        world.configure_stores(2);
+        replace_all_disks(world, LOST_BACKUP)?;
+        assert_eq!(recover_and_list_suspects(world)?, [""; 0]);
+        world.end_faults();
+        crate::seals::assert_no_seal(world, 15_000)?;
+        list_key_statuses(world)
+    });
+    assert_eq!(list_suspect_names(&statuses), [MAIN_KEY, IDLE_KEY, UNUSED_KEY]);
+}
+
 fn count_suspect_seals(world: &World) -> u64 {
     world.get_counters().get("seals_with_suspect_keys").copied().unwrap_or(0)
 }

@@ -9,8 +9,10 @@ use leafsign_protocol::{Mark, is_mutant};
 
 use super::entry::EntryBuilder;
 use crate::replica::seal_cause::describe_suspect_keys;
-use crate::reservations::{Content, ObjectAddress, ObjectName, Objects, compute_store_id};
-use crate::state::{Decision, UnreadStores};
+use crate::reservations::{
+    Content, ObjectAddress, ObjectName, Objects, StoreRecord, compute_store_id,
+};
+use crate::state::{Decision, LedgerState, UnreadStores};
 use crate::timing::STORE_TIMEOUT;
 
 #[derive(Clone, Debug, Default)]
@@ -48,7 +50,7 @@ impl UnreadStoreReader {
                         if record.owner.get_generation() < state.get_generation() {
                             stores.add_recorded_stores(record);
                         }
-                        if let Some(mark) = record.find_lost_mark(state.header.stores_lost_epoch) {
+                        if let Some(mark) = find_lost_mark(state, record) {
                             suspect_earlier_keys(entry, mark, logged.key_count);
                         }
                     }
@@ -67,6 +69,15 @@ impl UnreadStoreReader {
     }
 }
 
+/// Returns the mark that has sealed the history of `record`, or an entry of `state` in one of its gaps (R6).
+fn find_lost_mark(state: &LedgerState, record: &StoreRecord) -> Option<Mark> {
+    let positions = state.recovery.kept_positions.iter().copied();
+    let position = positions.filter(|it| record.gaps.confirmed.contains(*it)).max();
+    // No replica compares the hash of an earlier generation's mark.
+    let kept_mark = position.map(|position| Mark { position, hash: Default::default() });
+    record.find_lost_mark(state.header.stores_lost_epoch).max(kept_mark)
+}
+
 /// Freezes the first `key_count` keys, since the data does not show which of them the sealed history has used.
 fn suspect_earlier_keys(entry: &mut EntryBuilder, lost_mark: Mark, key_count: usize) {
     let state = entry.get_state();
@@ -78,7 +89,7 @@ fn suspect_earlier_keys(entry: &mut EntryBuilder, lost_mark: Mark, key_count: us
     }
     let suspect_keys = Vec::from_iter(state.list_keys().take(key_count).map(|(index, _)| index));
     let cause =
-        format!("a store of an earlier generation holds the lost mark {}", lost_mark.position);
+        format!("a store of an earlier generation shows the lost mark {}", lost_mark.position);
     tracing::error!(suspect_key_count = suspect_keys.len(), "{cause}");
     let description = cause + &describe_suspect_keys(state, &suspect_keys);
     entry.decide(Decision::SuspectKeys { lost_mark, suspect_keys, description });

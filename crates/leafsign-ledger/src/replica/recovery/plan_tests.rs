@@ -561,6 +561,21 @@ fn seal_by_a_claim_lets_only_its_own_stores_repeat_the_number() {
     plan_generation(&report, &log, 1).unwrap();
 }
 
+/// The generation has the same old data as the restore, and none of its stores.
+#[test]
+fn receipt_of_a_restore_lets_a_generation_keep_the_seed_of_the_key_that_it_lost() {
+    let log = create_signed_ledger();
+    let (mut report, lost_key) =
+        (create_report(Some(&log)), RecordedKey::from_public_key(&[7; 60], 0));
+    edit_record(&mut report, |record| _ = record.merge_keys([lost_key.clone()]));
+    let mut request = create_request(0);
+    request.accepted_key_losses.0.push(lost_key.format_name());
+    let receipt_keys = plan_request(&report, &log, request).unwrap().description.receipt_keys;
+    let request = RestoreRequest { receipt_keys, ..create_request(1) };
+    let record = plan_request(&create_report(None), &log, request).unwrap().record;
+    assert_eq!(record.find_key(lost_key.id).map(|key| key.seed_id), Some(lost_key.seed_id));
+}
+
 #[test]
 fn claim_that_a_node_has_seen_lets_only_its_own_stores_repeat_the_number() {
     let (log, mut report) = (create_signed_ledger(), create_report(None));

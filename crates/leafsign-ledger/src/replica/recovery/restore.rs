@@ -254,6 +254,10 @@ pub fn plan_restore(
     };
     draft.decisions.extend(record_absent_seeds(&absent_keys, version));
     draft.decisions.extend(evidence.filter(|it| it.get_min_version() <= version));
+    let planned_keys = match skips.len() + absent_keys.len() <= MAX_PLANNED_RECEIPT_KEY_COUNT {
+        true => state.list_receipt_keys(absent_keys.iter().copied().cloned()),
+        false => Vec::new(),
+    };
     draft.record = StoreRecord { pending_restore: Some(epoch), lost_mark, gaps, ..limits.record };
     draft.record.merge_keys(kept_keys);
 
@@ -267,10 +271,7 @@ pub fn plan_restore(
     draft.description = RecoveryPlan {
         is_restore: Appended(true),
         origin: Appended(state.header.origin),
-        receipt_keys: Appended(match skips.len() <= MAX_PLANNED_RECEIPT_KEY_COUNT {
-            true => state.list_receipt_keys().collect(),
-            false => Vec::new(),
-        }),
+        receipt_keys: Appended(planned_keys),
         store_ids: Appended(compute_store_ids(&input.config.reservation_stores)),
         held_keys: Appended(
             (skips.iter().filter(|skip| skip.is_held(epoch.get_generation())))

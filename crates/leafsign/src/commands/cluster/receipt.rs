@@ -90,7 +90,8 @@ impl Receipt {
         let checkpoint = fetch_checkpoint(operator, slot).await?;
         let state = LedgerState::decode(&checkpoint.state, CLUSTER_VERSION)?;
         let names = state.keys.iter().map(|key| key.identity.name.to_string());
-        Ok(Self::new(origin, epoch, names.collect()).with_key_ids(state.list_receipt_keys()))
+        Ok(Self::new(origin, epoch, names.collect())
+            .with_key_ids(state.list_receipt_keys(state.list_absent_keys())))
     }
 
     pub fn with_key_ids(self, keys: impl IntoIterator<Item = ReceiptKey>) -> Self {

@@ -335,7 +335,7 @@ async fn recover_restored(
     document["receipt_file"] = receipt_path.to_string_lossy().into();
     document["admin_token"] = admin_token.into();
     let result = print_result(options, &document, |_| text);
-    if plan.receipt_keys.0.len() < plan.losses.len() {
+    if plan.receipt_keys.0.is_empty() && plan.losses.len() + plan.missing_keys.0.len() > 0 {
         complete_receipt(args, operator, origin, plan.epoch).await;
     }
     result
