@@ -148,8 +148,22 @@ They had a mean of 447. Without the delayed mark of the first entry it is 459, a
 | PostgreSQL, with the client's change, the estimate, the order and the lag | 479, 449, 489, 651 | 440, 408, 403, 410 |
 | MinIO, with all but the window's headroom, on a machine that was 5% idle | 3,867, 3,260, 3,703, 934 | 770, 516, 872, 469 |
 
-**Neither target is shown.** In the second row, the slowest requests inside west's signers were mostly retries that waited for their leaf hashes. Those that waited for none took at most 415, 415, 429 and 443 ms. The change for those came later, as did the headroom, whose absence the third row's traces show.
+**These runs show neither target.** In the second row, the slowest requests inside west's signers were mostly retries that waited for their leaf hashes. Those that waited for none took at most 415, 415, 429 and 443 ms. The change for those came later, as did the headroom, whose absence the third row's traces show.
 No run has measured the final code. One of those retries took 626 ms: its tree was spent, so its hashes were deleted, and its computation waited for the whole backlog.
+
+A later comparison ran on an otherwise idle AMD EPYC VM with 32 cores, with PostgreSQL, alternately on 0.5.0 and on a trial build. That build had every change above **except the window's headroom**, and also one runtime thread per core and the new placement of tree jobs.
+Both versions had the fixed client. Each of three rounds had one cut of `outage --seconds 10` and two of `failovers`, with trees built in advance. No request failed.
+
+| slowest request, ms | nine cuts | median | at most 450 |
+|---|---|---|---|
+| West, 0.5.0 | 930, 844, 2,015; 9,044, 3,047, 979; 1,589, 3,097, 3,064 | 2,015 | 0 |
+| West, the trial build | 3,113, 778, 872; 713, 422, 3,228; 3,097, 782, 881 | 872 | 1 |
+| Europe, 0.5.0 | 412, 489, 399; 3,621, 498, 453; 1,507, 676, 463 | 489 | 2 |
+| Europe, the trial build | 354, 500, 387; 360, 367, 369; 387, 549, 367 | 369 | 7 |
+
+**West misses the target of 450 ms, and a third of its cuts still took 3.1 s.** These runs were not traced, so it is unknown how much of that the headroom removes.
+West's signers have little to spare there: each gets 4,000 requests/s, and a saturated one signed 6,600 to 7,600 a second, or 5,400 while it built trees. West's p99 was still 270 to 432 ms from the second second of the cut on, against europe's 166 to 169.
+0.5.0's figures are also worse than those of the problem above. The fixed client sends central's load during the election instead of after it, which may be the cause; the earlier client was not run beside it.
 
 With MinIO, the oldest request has its binding after 440 to 465 ms. Once that exceeds about 490, a plain client times out, and its retry needs another round trip of 220 ms. In the model, an answer after 530 ms gives 737 to 903 ms.
 So the target of 700 ms holds only while the three writes of a head take under about 100 ms together.
