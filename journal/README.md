@@ -89,7 +89,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The signer under overload](signer-overload.md). Its rule for refusal is **replaced** by [admission](signer-admission.md).
 - [The tail of a local cluster](local-latency.md).
 - [Latency on one machine](loopback-latency.md). Its scheduler is **replaced** by [CPU time](signer-cpu.md).
-- [Building trees in advance](prebuilt-trees.md).
+- [Building trees in advance](prebuilt-trees.md), and [faster, away from the peak](building-speed.md).
 - [The signer against its roofline](signer-roofline.md), with built trees.
 - [Refusing requests before the HTTP library](shedding.md).
 - [Overload from each kind of plain client](plain-clients.md).
@@ -241,38 +241,57 @@ Each entry records one design decision: the problem, the options with their numb
 - [An approval outlived what its approvers had seen](bug-approval-outlives-its-premises.md).
 - [`audit tail` advanced its cursor past records that nobody could read](bug-audit-tail-cursor.md).
 - [An incomplete backup hides a used generation](bug-backup-hides-generation.md).
+- [A backup lacked the hashes of a wrongly built tree](bug-backup-lacks-leaf-hashes.md).
 - [One bad block stopped a replica at every start](bug-bad-block.md).
 - [`sign-batch` signed a line that was in no version of its input](bug-batch-files-change.md).
 - [`sign-batch` fails on slow links and under low rate limits, and leaves its region](bug-batch-pipeline.md).
 - [`sign-batch` spent a key's last leaves on lines that it never wrote](bug-batch-spends-leaves-on-later-lines.md).
+- [A catch-up starved beside TCP transfers, and between busy hosts](bug-bulk-starvation.md).
 - [A key that requires approvals cannot make certificates](bug-certificate-approvals.md).
+- [Clients signed other bytes than the caller meant, or misreported the outcome](bug-clients-sign-other-bytes.md).
 - [Six commands report a wrong outcome, or wait without need](bug-command-outcomes.md).
+- [The completion of a partial copy discarded records](bug-completion-discards-records.md).
 - [A credential that had ended signed again](bug-ended-credential-signs.md).
 - [An election fails the requests of evicted logins](bug-evicted-login-fails-in-election.md).
 - [A replica that lacked records counted as a full copy](bug-false-full-copy.md).
 - [A generation's number was accepted although the seal named it](bug-generation-accepted-twice.md).
+- [A generation forgot a seal in stores that it could not reach](bug-generation-forgets-seal.md).
 - [A leader with exactly half of the stores never handed over](bug-half-of-the-stores.md).
 - [A leader that the signers ignore gets no trees, and keeps the lead](bug-ignored-leader-builds-no-trees.md).
 - [Two imports passed a check that should have refused them](bug-import-checks.md).
+- [The rebuild of a run filled the disk, or discarded the later runs](bug-index-rebuild.md).
 - [An intact backup could not be restored, or was never finished](bug-intact-backups.md).
 - [An interrupted change blocked the commands that would repair it](bug-interrupted-change-blocks-repair.md).
 - [Each interrupted generation halved every key](bug-interrupted-generation.md).
+- [The leader flooded a lagging follower, which did not answer for its status](bug-lagging-follower.md).
+- [A large state: its memory, its catch-up, and other long transfers](bug-large-state.md).
+- [Fetches of leaf hashes had no flow control, and nothing waited for them](bug-leaf-hash-fetches.md).
+- [A step of the load failed on an old ledger](bug-load-step-needs-disk.md).
 - [A login lacked a required claim, and logins locked admins out](bug-logins-lack-claims-and-lock-admins-out.md).
+- [With 10,000 keys, packet loss stopped all signing](bug-long-record.md).
 - [The manual's commands could overwrite the key-encryption keys](bug-manual-overwrites-secret.md).
 - [A restore that lost very many keys never ended](bug-many-key-losses.md).
+- [A missing part of a backup's index was not reported](bug-missing-index-part.md).
 - [The status was `ready` beside a signer with a missing mark](bug-missing-mark-status.md).
+- [A new replica reported a seal during a partition](bug-new-replica-false-seal.md).
 - [A signer with an old clock refused valid logins](bug-old-clock-refuses-logins.md).
+- [A node's old secrets kept their power](bug-old-secrets-keep-power.md).
 - [One replica with a one-way link kept a healthy majority from being unsealed](bug-one-way-link-blocks-unseal.md).
 - [Bugs in the operator's files](bug-operator-files.md).
+- [The approvers' page showed false results](bug-page-shows-false-result.md).
 - [A panic looked like the end of the audit log](bug-panic-ends-audit-search.md).
+- [A partial copy fell behind under load](bug-partial-copy-falls-behind.md).
 - [A partial copy that votes is taken for one that cannot serve](bug-partial-copy-is-not-ready.md).
 - [The runbook for partial copies discarded confirmed bindings](bug-partial-copy-runbook.md).
+- [Two unsafe PostgreSQL settings were accepted](bug-postgres-settings.md).
 - [Trees built in advance stopped all signing after a restore](bug-prebuilt-trees-stop-signing.md).
 - [Commands and signers of 0.4.0 misreport what 0.5.0 has added](bug-previous-clients.md).
+- [The operator's files did not refuse a lost seed, or a number on other stores](bug-receipt-lacks-evidence.md).
 - [A refill hid the loss of most store records](bug-refill-hides-lost-records.md).
 - [Requests without an approval raised a key's ceiling](bug-refused-requests-raise-ceiling.md).
 - [The repair from a backup gave a replica another history](bug-repair-mixes-histories.md).
 - [Signers and the status miscounted the replicas during a change](bug-replicas-without-votes.md).
+- [A later restore hid a rollback of the stores](bug-restore-hides-rollback.md).
 - [A restore puts heads in other regions](bug-restore-misplaces-heads.md).
 - [A memory snapshot resumed a recovery that had long ended](bug-resumed-recovery.md).
 - [A resumed signer repeated an answered call](bug-resumed-signer-repeats-call.md).
@@ -282,7 +301,11 @@ Each entry records one design decision: the problem, the options with their numb
 - [The status and the alerts missed expired certificates and held leaves](bug-status-hides-expiry.md).
 - [A change or a login got a status that was not its outcome](bug-status-is-not-the-outcome.md).
 - [One team filled a full ledger, and stalled the leader](bug-team-fills-full-ledger.md).
+- [Trees behind a slow link stopped the signing of other keys](bug-tree-results-flood-link.md).
 - [A restore dropped confirmed entries that intact disks held](bug-unproven-tail.md).
 - [A replica wrote over records that it could not read](bug-unreadable-overwrite.md).
+- [`key create` did not end while most store records were lost](bug-unrecorded-key.md).
 - [A change passed through a layout in which one replica or one store decides](bug-unsafe-intermediate-layouts.md).
+- [The audit log had no record of an unseal](bug-unseal-not-audited.md).
+- [Unused keys cost time on the replicas' threads](bug-unused-keys.md).
 - [`verify` accepted an unsigned file that quoted a certificate](bug-verify-accepts-quoted-certificate.md).
