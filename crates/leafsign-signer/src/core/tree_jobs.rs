@@ -36,6 +36,8 @@ pub(super) struct TreeJobs {
     recent_leaf_count: u32,
     /// Likewise.
     recent_signature_count: usize,
+    /// Since the last heartbeat.
+    period_signature_count: usize,
     /// Whether requests have waited for the cores since the last heartbeat.
     is_busy: bool,
     pub built_leaf_count: u64,
@@ -66,6 +68,7 @@ impl TreeJobs {
             outstanding_count: 0,
             recent_leaf_count: 0,
             recent_signature_count: 0,
+            period_signature_count: 0,
             is_busy: false,
             built_leaf_count: 0,
         }
@@ -82,7 +85,10 @@ impl TreeJobs {
     }
 
     pub fn record_signatures(&mut self, count: usize) {
-        self.recent_signature_count += count;
+        self.period_signature_count += count;
+        // A step of the load counts at once, since an idle signer builds on the cores that requests need.
+        self.recent_signature_count =
+            (self.recent_signature_count + count).max(10 * self.period_signature_count);
     }
 
     pub fn is_idle(&self) -> bool {
@@ -215,6 +221,7 @@ impl TreeJobs {
                 .iter_mut()
                 .for_each(|job| job.deferral_count = job.deferral_count.saturating_sub(1));
         }
+        self.period_signature_count = 0;
         self.recent_leaf_count -= self.recent_leaf_count.div_ceil(10);
         self.recent_signature_count -= self.recent_signature_count.div_ceil(10);
     }

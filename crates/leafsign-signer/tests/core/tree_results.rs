@@ -100,3 +100,22 @@ fn waits_twice_as_long_for_the_result_after_one_that_has_timed_out() {
     });
     assert_eq!(sent_results, [vec![0], vec![32], vec![], vec![64]]);
 }
+
+#[test]
+fn is_not_idle_after_one_heartbeat_of_a_step_of_the_load() {
+    for (request_count, expected_is_idle) in [(50, true), (200, false)] {
+        let mut harness = Harness::start();
+        for first_id in (0..request_count).step_by(10) {
+            harness.request(1, first_id..first_id + 10);
+            harness.advance_ms(4);
+            harness.take_batches().iter().for_each(|batch| harness.bind(batch));
+            assert_eq!(harness.sign_all().len(), 10);
+        }
+        let counter = harness.last_heartbeat.as_ref().unwrap().counter;
+        while harness.last_heartbeat.as_ref().unwrap().counter == counter {
+            harness.advance_ms(1);
+        }
+        let details = harness.last_heartbeat.unwrap().details.0.unwrap();
+        assert_eq!(details.is_idle, expected_is_idle, "after {request_count} requests");
+    }
+}
