@@ -17,6 +17,8 @@
 
 The first version read only the record's lost mark. A model-made test started the generation from a backup of the lost history, before anything had sealed. The leader now also compares the record's gaps with the restored positions (`suspects_the_keys_once_stores_return_that_have_jumped_over_the_data`).
 
+Each store has the count of keys at the end of its own generation. With one count for all, the same test made a key of generation 1 suspect for a seal of generation 0.
+
 A missing record does not end the reads, since it can return with its disk. A record that names further stores adds those, because the old history can have moved after the backup.
 
 ## Cost

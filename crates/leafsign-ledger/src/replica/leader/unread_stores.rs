@@ -27,11 +27,11 @@ impl UnreadStoreReader {
     pub fn read_stores(&mut self, entry: &mut EntryBuilder, objects: &mut Objects) {
         let (now, state) = (entry.get_now().monotonic, entry.get_state());
         let (logged, origin) = (state.recovery.unread_stores.clone(), state.header.origin);
-        if logged.get_urls().is_empty() || is_mutant!(IgnoresUnreadStores) {
+        if logged.get_stores().is_empty() || is_mutant!(IgnoresUnreadStores) {
             return;
         }
         let min_sequence = *self.first_sequence.get_or_insert_with(|| {
-            let urls = logged.get_urls();
+            let urls = Vec::from_iter(logged.get_stores().iter().map(|(url, _)| url));
             tracing::warn!(?urls, "these stores of an earlier generation may hold a seal");
             objects.get_next_sequence()
         });
@@ -39,7 +39,7 @@ impl UnreadStoreReader {
         if is_read_due {
             self.next_read_at = now + STORE_TIMEOUT;
         }
-        for url in logged.get_urls() {
+        for (url, key_count) in logged.get_stores() {
             let address = ObjectAddress { name: ObjectName::Record, url: url.as_str().into() };
             let object = objects.find_object(&address);
             match object.and_then(|object| object.find_content_since(min_sequence)) {
@@ -48,10 +48,10 @@ impl UnreadStoreReader {
                     let state = entry.get_state();
                     if Some(record.origin) == origin {
                         if record.owner.get_generation() < state.get_generation() {
-                            stores.add_recorded_stores(record);
+                            stores.add_recorded_stores(record, *key_count);
                         }
                         if let Some(mark) = find_lost_mark(state, record) {
-                            suspect_earlier_keys(entry, mark, logged.key_count);
+                            suspect_earlier_keys(entry, mark, *key_count);
                         }
                     }
                 }

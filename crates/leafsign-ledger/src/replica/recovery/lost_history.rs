@@ -51,15 +51,16 @@ pub fn find_unread_stores(
     if state.get_generation() == epoch.get_generation() {
         return None;
     }
-    let mut stores = state.recovery.unread_stores.start_generation(state.keys.len());
+    let (mut stores, key_count) =
+        (state.recovery.unread_stores.start_generation(), state.keys.len());
     if let Some(placement) = &state.stores.placement {
         let membership = placement.get_membership(state.header.epoch);
-        stores.add_stores(membership.list_members().map(|member| &member.url));
-        stores.add_stores(&placement.get_final_layout().record_urls);
+        stores.add_stores(membership.list_members().map(|member| &member.url), key_count);
+        stores.add_stores(&placement.get_final_layout().record_urls, key_count);
     }
     let earlier_records =
         records.iter().filter(|it| it.owner.get_generation() < epoch.get_generation());
-    earlier_records.for_each(|record| stores.add_recorded_stores(record));
+    earlier_records.for_each(|record| stores.add_recorded_stores(record, key_count));
     // `own_records` can have the copy of a record whose own store was not read.
     let read_records = report.stores.records.iter().chain(&report.stores.moved_records);
     let read_ids =

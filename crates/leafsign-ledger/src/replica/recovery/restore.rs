@@ -233,7 +233,7 @@ pub fn plan_restore(
     let unread_stores = find_unread_stores(input);
     // A state below that version would drop it.
     let has_evidence = !gaps.confirmed.is_empty()
-        || unread_stores.as_ref().is_some_and(|stores| !stores.get_urls().is_empty())
+        || unread_stores.as_ref().is_some_and(|stores| !stores.get_stores().is_empty())
         || !receipt_keys.is_empty();
     let evidence = unread_stores.map(|stores| Decision::SetUnreadStores(stores.into()));
     let evidence = evidence.into_iter().chain([Decision::SetCommitGaps(logged_gaps)]);

@@ -277,8 +277,8 @@ fn create_log() -> Vec<Entry> {
     let mut gaps = crate::reservations::CommitGaps::default();
     gaps.add_gaps([crate::reservations::CommitGap::from_restore(Default::default(), epoch)]);
     fixture.apply_valid([Decision::SetCommitGaps(gaps)]);
-    let mut stores = crate::state::UnreadStores::default().start_generation(1);
-    stores.add_stores([&"file:///unread".into()]);
+    let mut stores = crate::state::UnreadStores::default();
+    stores.add_stores([&"file:///unread".into()], 1);
     stores.finish_store(1);
     let (lost_mark, suspect_keys) = (fixture.get_mark(), vec![KeyIndex(1)]);
     fixture.apply_valid([
