@@ -173,6 +173,21 @@ mod tests {
         assert_eq!(results, [true, false, true, false]);
     }
 
+    #[test]
+    #[should_panic(expected = "known issue: later gaps remove the gap of a rollback")]
+    fn known_issue_keeps_a_gap_through_any_count_of_restarts() {
+        let epoch = Epoch::from_generation(0, 1);
+        let get_first_position = |count: u64| create_position(epoch, 1000 * count, count);
+        let gaps = collect_gaps((0..=MAX_GAP_COUNT as u64).filter_map(|count| {
+            CommitGap::from_entries(get_first_position(count), get_first_position(count + 1))
+        }));
+        assert!(gaps.contains(create_position(epoch, 1000, 2)));
+        assert!(
+            gaps.contains(create_position(epoch, 0, 1)),
+            "known issue: later gaps remove the gap of a rollback"
+        );
+    }
+
     /// A merge that changed a full record each time would write it without end.
     #[test]
     fn merge_keeps_the_latest_gaps_and_converges() {
