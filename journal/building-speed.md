@@ -49,4 +49,4 @@ That moves the CPU time, and saves none. A peak on trees without notice, or on t
 
 ## Results
 
-RESULTS
+The comparison with release 0.5.0 is pending.

@@ -12,7 +12,7 @@ Model-made tests of release 0.5.0 (65f8e447) found these bugs, by reading its co
 | REUSE-2, [a resumed recovery](bug-resumed-recovery.md) | Fixed. Two cases remain as limits. | Yes; it found the second limit. | One more exchange of statuses per cold start, and a second attempt if it creates objects |
 | REUSE-3, [a repeated generation](bug-generation-accepted-twice.md) | Fixed, also [on other stores](bug-receipt-lacks-evidence.md) | Yes; it found two reuses in the fix, which are fixed and tried again. | `--abandon-generation`; store records of version 4 after it |
 | REUSE-4, [imports](bug-import-checks.md) | Fixed, also for [a key that only a receipt lists](bug-receipt-lacks-evidence.md) | Yes; it found a gap after an upgrade, and one in the receipts. Both are fixed and tried again. | A decision of version 6; receipts must be saved again. |
-| REUSE-5, [a restore hides a rollback](bug-restore-hides-rollback.md), and [a generation a seal](bug-generation-forgets-seal.md) | Fixed from cluster version 6. **Open:** only the last 64 gaps are kept. The second rule has no model. | Yes; it found one reuse beside an emptied store, and one missed suspect key. Both are fixed and tried again. About 125 random steps gave no false seal. | Three decisions, and trailing bytes in the store record. The leader polls the stores that a generation could not read. |
+| REUSE-5, [a restore hides a rollback](bug-restore-hides-rollback.md), and [a generation a seal](bug-generation-forgets-seal.md) | Fixed from cluster version 6. **Open:** only the last 64 gaps are kept. The second rule has no model. | Yes; it found one reuse beside an emptied store, one missed suspect key and one needless one. All are fixed and tried again. About 125 random steps gave no false seal. | Three decisions, and trailing bytes in the store record. The leader polls the stores that a generation could not read. |
 | LOSS-1, [overwritten records](bug-unreadable-overwrite.md) | Fixed | Yes | A repair of a part of an unreadable block copies its segment. |
 | LOSS-2, [false full copies](bug-false-full-copy.md) | Fixed | Yes | The status is `degraded` during a repair. |
 | LOSS-3, [the runbook for partial copies](bug-partial-copy-runbook.md) | Fixed, also for [unfinished segments](bug-completion-discards-records.md). **Open:** peers fetch a repaired gap at 1 MB/s. | Yes, except the unfinished segments | A new command, `cluster repair-archive` |
