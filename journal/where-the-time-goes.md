@@ -178,3 +178,12 @@ No run on one machine had shown it, since a fetch on loopback costs nothing.
 
 **What stands in the way.** A steady request waits for the distance, and for an `fsync` and two writes of heads in turn. [Writing the heads in parallel](request-steps.md) would gain about 2 ms, and give up a safety rule.
 The rest of the gap is these hosts: a round trip of 2 to 5 ms inside a region, and steal. A failover's floor is [379 ms](failover-tail.md#where-the-time-goes) with this network and timeout.
+
+## Questions for release 0.6.0
+
+Building in advance, partial copies and the store record have changed. One machine has too few cores for 36 that build beside three replicas, and a fetch on loopback hid the last failure. So two clusters are needed again:
+
+1. How fast do 36 cores build trees across regions, beside 0.5.0, and what does that add to other keys' p99? How long do 40 million signatures take from their announcement, through a region's outage?
+   The smallest cluster has, per region, a replica, a store, six signers, one machine for release day's load, and one for the campaign's command.
+2. Does the fault schedule fail no request on a ledger of ten years with 10,000 keys, with three and with six replicas?
+   The smallest cluster has, per region, two replicas, two stores, two signers and two machines for the load.
