@@ -187,3 +187,127 @@ Building in advance, partial copies and the store record have changed. One machi
    The smallest cluster has, per region, a replica, a store, six signers, one machine for release day's load, and one for the campaign's command.
 2. Does the fault schedule fail no request on a ledger of ten years with 10,000 keys, with three and with six replicas?
    The smallest cluster has, per region, two replicas, two stores, two signers and two machines for the load.
+
+The networks, the pinning and the static tokens are those above. The first cluster's 30 machines were AMD EPYC Zen 4, and the second's 24 were Zen 5, all with AVX-512. Steal was high on both, and moved between machines within minutes.
+
+## Building in advance on 0.6.0
+
+c8149e23 and 0.5.0 took turns on the same machines, each time with a new ledger. Two other keys got 600 requests a second. After 10 s of that, a default key announced 40 million leaves, and the next 23 s were measured. No request failed.
+
+| in each round | leaves per second | p99 in central, ms: before, while building | west | europe |
+|---|---|---|---|---|
+| c8149e23 | 187,000 | 122, 120 | 124, 121 | 137, 142 |
+| 0.5.0 | 53,000 | 102, 110 | 94, 102 | 122, 114 |
+| c8149e23 | 192,000 | 109, 114 | 104, 108 | 160, 176 |
+| 0.5.0 | 53,000 | 104, 117 | 101, 124 | 123, 121 |
+| c8149e23 | 189,000 | 115, 121 | 115, 116 | 124, 142 |
+| 0.5.0 | 51,000 | 91, 101 | 100, 116 | 139, 140 |
+
+**Building is 3.5 to 3.7 times as fast, and adds at most 18 ms to other keys' p99.** That meets the target of 160,000 and 20 ms. 0.5.0 was faster here than the 16,000 to 30,000 of the first run, so only this ratio counts.
+
+The idle latency became worse, though. In central and west, the median before the announcement was 86 to 92 ms, against 80 to 83 with 0.5.0. The nearest follower's write of its head took 4.5 to 4.8 ms, against 3.0 to 3.1. The cause was not traced.
+
+## The campaign from its announcement
+
+The signing starts when the key's status shows 40 million built leaves. Release day's load starts with it, on 8 keys whose 5.9 million leaves were built before the announcement, in 31 and 35 s on the 36 cores.
+Central's servers and store were cut off for 40 s, from second 169 of the signing in the first run, and from second 100 in the second. Both runs used the same machines.
+
+**It took 531 s on c8149e23, and 570 s on 006df890. The target is 540 s, so one run of two missed it. The limit is about 405 s.**
+A leaf took 171 µs of a signer's CPU time, so building needs 190 s on 36 cores. Signing and verifying hash as much again, which takes 216 s with release day's share and the outage.
+
+| phase, in seconds from its start | half | 90% | the last | second run: half | 90% | the last |
+|---|---|---|---|---|---|---|
+| Building | 99 | 176 | 195 | 106 | 188 | 208 |
+| Signing: europe | 154 | 269 | 294 | 160 | 275 | 303 |
+| west | 165 | 307 | 336 | 178 | 311 | 343 |
+| central | 161 | 306 | 333 | 194 | 329 | 362 |
+| all commands | 160 | 293 | 336; the tail is 43 | 177 | 303 | 362; the tail is 59 |
+
+| machines, first run | computing | sending | disk | waiting |
+|---|---|---|---|---|
+| Building: signers, of 2 cores | 1.9 to 2.0; 6,800 core-seconds in all | under 1 MB/s | none | Only for steal |
+| Leader, of 8 | 0.4 | 16 MB/s; 0.4 cores | 6% busy | 7.1 idle |
+| Signing, until the outage: signers, of 2 | 1.35 to 1.9, and 1.74 on average; 223 µs per signature | 10 to 18 MB/s; 0.4 further cores | none | Steal took 0.1 to 1.8 of each machine's 4 cores. |
+| Commands, of 8 | 4.4 to 5.8 | 70 MB/s received; 0.5 cores | none | 1.3 to 2.9 idle. West's threads queued for cores. |
+| Leader, of 8 | 1.7, and 1.0 that checks leaf hashes | 21 MB/s; 0.8 cores | 27% busy | 3.4 idle; steal 0.9 |
+
+| | first run | second run |
+|---|---|---|
+| Leaves built per second | 206,000 | 193,000 |
+| Lines per second: all regions; without central | 128,000; 88,000 | 123,000; 83,000 |
+| A signer's mean steal, in cores: building; signing | 0.20; 0.51 | 0.32; 0.57 |
+| The median second's p99 of release day in central, west and europe: before the outage | 173, 154, 180 ms | 202, 154, 174 ms |
+| during it | 1,458, 219, 236 ms | 1,688, 241, 247 ms |
+| after it | 156, 155, 161 ms | 187, 133, 174 ms |
+| Failed requests of release day | 0 of 4.1 million | 0 of 4.6 million |
+
+In both runs, all 40,000,002 leaves were distinct, each command verified its signatures, the key had spent exactly that many, and it had skipped none. Release day's histories showed no violation.
+Looking them up in the ledger too was stopped after 240 s, since that reads the campaign's records as well.
+
+**Why the last were last.** Central's and west's commands shared west's signers in the outage, at 15,000 and 27,000 lines a second. West's command also needed a quarter more CPU time per line than the others.
+The second run was slower because its hosts took more steal; the two commits were not compared otherwise.
+
+**What stands in the way.** Building is within 3% to 9% of its limit. Signing takes 1.6 times its limit: a signature costs 223 µs instead of 171, the signers got 87% of their cores, and in the tail each command keeps to its region.
+The 288 s of the first run above had 163,000 lines a second, on machines with less steal.
+
+The announcement also stays in force. So in the second run, the signers of a region that had finished began to build the next 40 million leaves, beside 670 requests a second each.
+
+## Faults on 0.6.0
+
+The ledger is the synthetic one of ten years above, with 10,000 keys and 3,000 teams. Each replica was aged on its own machine, with equal checkpoints before and afterwards. Its old segments were on a tmpfs, and its index in the page cache.
+Replicas have 6 cores, packets 1,500 bytes, and 0.1% are lost. The load is a step to 12,000 requests a second on the 8 old keys, for 300 s.
+Five million leaves were built in advance. With the small keys, that took the signers 450 to 470 CPU seconds, and the leader's checks about 500 more, which ended before the load.
+
+Each step waited until all replicas voted. The frozen signer was one in central; the signers' loads differed by under 5%. The empty disk was in europe, and the cut region was central. Each column is one run.
+
+| | 3 replicas, 006df890 | 6 replicas, 4a43432d | 3 with MinIO, d5209117 |
+|---|---|---|---|
+| **Failed requests** of 3.6 million | **0** | **0** | **0** |
+| Violations, with every signature looked up in the ledger | 0 | 0 | 0 |
+| p50 and p99 before the first fault, ms: central | 88, 154 | 89, 126 | 146, 231 |
+| west | 84, 145 | 93, 153 | 163, 236 |
+| europe | 101, 138 | 139, 177 | 145, 220 |
+| The slowest request in west and europe after the leader lost power, ms | 502 | 455 | 890 |
+| The empty replica voted after | 7.9 s | 1.8 s | 7.0 s |
+| West and europe from the cut's third second, ms: p50 | 429 | 206 | 438 |
+| p99 | 540 | 519 | 1,700 |
+| Their slowest request in the cut: its first 3 s; later | 3,363; 3,396 | 503; 3,148 | 6,279; 9,683 |
+| The rolling restart in all regions, ms: p99; slowest | 3,398; 9,044 | 221; 870 | 2,499; 6,013 |
+| The longest time without a signature | 2.7 s | 0.5 s | 2.1 s |
+
+**No request failed, where 0.5.0 failed 348,851. The targets of 180 ms for p99 and of 450 or 700 ms for the slowest request are missed in every run.**
+
+| seconds 5 to 28 of the first column, in central, ms | mean | slowest 1% |
+|---|---|---|
+| In the signer's next batch | 0.7 | 4 |
+| Signer to leader and back, with the queues at both ends | 5.4 | |
+| Proposal and lookup | 0.8 | 3.5 |
+| The leader's log | 1.7 | 6 |
+| The leader's head | 3.6 | 20 with the log |
+| The distance, and the follower's head | 68.2 | 90 with the two rows above |
+| Applying | 0.5 | |
+| Signing and verifying | 1.2 | 8 |
+
+| machines in those seconds | computing | sending | disk | idle |
+|---|---|---|---|---|
+| Signers, of 4 cores | 0.5 to 0.6 | 8 MB/s; 0.6 cores | none | 1.6 to 2.9; steal up to 1.2 |
+| Leader, of 6 | 1.4 | 6 MB/s; 1.0 cores | 62% busy | 3.3 |
+| Stores, of 2 | 0.2 | 0.1 to 0.2 cores | 7% to 10% busy | 1.6 |
+
+**With three replicas, the cut waits for the partial copy, and not for a machine.** The quorum is then west and europe's partial copy, which asks west about each new request before it has checked the entry.
+West's leader committed after 153 ms, but had that check only after 297 ms. So west's clients waited two round trips of 140 ms, with a median of 316 ms, and europe's three, with 445 ms.
+That is just below the clients' timeout of 500 ms, so each further delay becomes a retry. MinIO's writes of 16 to 20 ms, and steal on a signer, pushed many requests over it.
+The partial copy kept up, but its applier took 0.71 of a core, against 0.14 for a full copy. It fetched 12 MB/s. Even without a further fault, europe's median rose from 100 to 160 ms, since its signers then used another region's replica.
+
+The pauses of 2.7 and 2.1 s came when the rolling restart stopped the partial copy's source. The copy then had to adopt the other replica's index first.
+
+**With six replicas, the cut waited for a starved machine.** The partial copy's source was in its own region, and its checks added 6 ms. But all four remaining replicas are needed, and one in west lost 1.8 and later 3.5 of its 6 cores to steal.
+Its log's `fsync` took up to 140 ms at p99. The leadership also moved to europe in the middle of the cut. Europe's median of 139 ms before the first fault coincided with a steal of 3.2 cores on one of its replicas.
+
+The runs also showed three smaller faults:
+
+- A signer that got SIGTERM went on building trees in advance for 14 s, at 17,000 leaves a second, before it exited. Every other one exited within 1 s.
+- 2.5 s after a replica's start, the status advised repairing a healthy store, which had not yet answered that replica.
+- Nodes warned that UDP is blocked, twice in the first run and six times in the second, although only 0.1% of the packets were lost. In the first run, each fallback to TCP lasted about a second, after a peer's restart.
+
+One attempt to age the ledger failed: the script waited for two further checkpoints, which an idle replica with 3,000 teams did not write within 100 s.
