@@ -302,12 +302,33 @@ The partial copy kept up, but its applier took 0.71 of a core, against 0.14 for 
 The pauses of 2.7 and 2.1 s came when the rolling restart stopped the partial copy's source. The copy then had to adopt the other replica's index first.
 
 **With six replicas, the cut waited for a starved machine.** The partial copy's source was in its own region, and its checks added 6 ms. But all four remaining replicas are needed, and one in west lost 1.8 and later 3.5 of its 6 cores to steal.
-Its log's `fsync` took up to 140 ms at p99. The leadership also moved to europe in the middle of the cut. Europe's median of 139 ms before the first fault coincided with a steal of 3.2 cores on one of its replicas.
+Its log's `fsync` then took 140 ms at p99. The leadership also moved to europe in the middle of the cut. Europe's median of 139 ms before the first fault coincided with a steal of 3.2 cores on one of its replicas.
 
-The runs also showed three smaller faults:
+Those runs also showed three smaller faults:
 
-- A signer that got SIGTERM went on building trees in advance for 14 s, at 17,000 leaves a second, before it exited. Every other one exited within 1 s.
+- A signer that got SIGTERM went on building trees in advance for 14 s, at 17,000 leaves a second, before it exited. The other 17 exited within 1 s.
 - 2.5 s after a replica's start, the status advised repairing a healthy store, which had not yet answered that replica.
 - Nodes warned that UDP is blocked, twice in the first run and six times in the second, although only 0.1% of the packets were lost. In the first run, each fallback to TCP lasted about a second, after a peer's restart.
 
 One attempt to age the ledger failed: the script waited for two further checkpoints, which an idle replica with 3,000 teams did not write within 100 s.
+
+## A fourth schedule: the leader returned after two minutes
+
+17416764 ran with three replicas and PostgreSQL on the same machines. **None of 4.3 million requests failed, and no promise was violated. But the leader voted again only 129 s after its restart from the power loss.** In the other runs it had caught up within about 6 s.
+The cluster had no redundancy meanwhile, and a median of 169 ms.
+
+| seconds of the load | the restarted replica | its machine |
+|---|---|---|
+| 60 to 125 | It replayed the log from entry 16,000, at about 200 entries a second. Those entries were older than the load, mostly from the creation of the small keys. | The disk was 78% to 88% busy. The applier took 0.4 to 0.5 cores, and 4 cores were idle. |
+| 125 to 137 | It replayed the load's entries, at 2,700 a second. | |
+| 137 to 189 | It copied 170 MB of the archive from the leader, most of it within 6 s. For 40 s it then did not answer for its metrics within 0.5 s. | The disk was 75% busy, and 5 cores were idle. |
+
+So its last checkpoint was about five minutes old, although the interval is 10 s. Its checkpoint thread was busy in each of the 30 seconds before the power loss. In the other runs, such a long checkpoint had ended 150 s before the load.
+At the end, the data directory had 269,942 files of leaf hashes, about 27 for each small key (`h5w2/h5w2`). The likely cause is that a checkpoint syncs each new file, and a replay writes each again. That was not confirmed, and neither was why this run's checkpoint took longer.
+Steal does not explain it: the machine lost 0.1 to 0.5 of its 6 cores.
+
+The rest of this run does not compare with the table above. The script let the three waiting faults start together at second 192: the frozen signer, the old disk and the empty one. The empty replica voted after 6.8 s, and the cut followed at second 237.
+The partial copy had to adopt west's index 3 s into the cut, and signing paused for 1.4 s. West and europe then had a median of 446 ms and a p99 of 3,373 ms, and their slowest request took 12.1 s. Before the first fault, p50 was 101 ms and p99 159 ms.
+
+**What stands in the way.** With three replicas, a partial copy in the quorum adds a round trip to its source, and a pause when that source changes. No run cut a region off while all replicas were full copies, so these runs do not show whether that case meets 180 ms.
+After the leader's power loss, a quorum of three replicas spans the same two regions. With PostgreSQL, their median was then 164 and 170 ms, and their p99 316 and 336 ms.
