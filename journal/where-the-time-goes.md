@@ -314,7 +314,7 @@ One attempt to age the ledger failed: the script waited for two further checkpoi
 
 ## A fourth schedule: the leader returned after two minutes
 
-17416764 ran with three replicas and PostgreSQL on the same machines. **None of 4.3 million requests failed, and no promise was violated. But the leader voted again only 129 s after its restart from the power loss.** In the other runs it had caught up within about 6 s.
+17416764 ran with three replicas and PostgreSQL on the same machines. **None of 4.3 million requests failed, and no promise was violated. But the leader voted again only 129 s after its restart from the power loss.** In the other runs it had caught up within about 10 s.
 The cluster had no redundancy meanwhile, and a median of 169 ms.
 
 | seconds of the load | the restarted replica | its machine |
