@@ -27,7 +27,8 @@ The leader's limit on assigned bytes therefore bounded nothing. The duplicates s
 With a leader of release 0.5.0, a result ends at the next reply, as before.
 
 An independent try held, but saw a signer behind 24 to 30 kB/s build five times what its link carried. By reading, its results passed a fixed timeout of 10 s in the link's queue, and it then sent a whole window more.
-That timeout now doubles, and resets the window. The try was not repeated.
+That timeout now doubles, and resets the window. In a second try, such a signer built 460 to 660 leaves a second, against 5,150 on release 0.5.0.
+Beside it, the first requests of an unused key took 0.6 to 1.4 s in 10 of 21 steps, against 1 of 7; that was not examined.
 
 ## Cost
 

@@ -74,7 +74,8 @@ Three model-made tests found 28 more. None of their recorded runs under random f
 
 Of these fixes, only those of the mixed histories, the raised ceilings, the rule's deletion, the index, the token, the evicted logins and `audit verify` were tried. The try of the ceilings found two regressions, which are fixed and tried again.
 
-Later work found four more. Fixed: a signer [detected no overload](failover-tail.md#found-on-the-way) after a stall, and [repairs](bug-large-state.md) never finished on a slow link. Open: a restore that stalls beside an unreachable store after a generation, and two false warnings.
+Later work found four more. Fixed: a signer [detected no overload](failover-tail.md#found-on-the-way) after a stall. Open, and without a test: [repairs](bug-large-state.md) at 250 kB/s, a restore that stalls beside an unreachable store after a generation, and two false warnings.
+One signer needed 14 s to exit after SIGTERM, which was not examined. The fresh seed 930000335 (`--member-changes`) made no progress; by its log, it is the limit of two replicas that diverge.
 
 ## Tests that became weaker
 
