@@ -74,7 +74,7 @@ Three model-made tests found 28 more. None of their recorded runs under random f
 
 Of these fixes, only those of the mixed histories, the raised ceilings, the rule's deletion, the index, the token, the evicted logins and `audit verify` were tried. The try of the ceilings found two regressions, which are fixed and tried again.
 
-Later work found four more. Fixed: a signer [detected no overload](failover-tail.md#found-on-the-way) after a stall. Open, and without a test: [repairs](bug-large-state.md) at 250 kB/s, a restore that stalls beside an unreachable store after a generation, and two false warnings.
+Later work found six more. Fixed: a signer [detected no overload](failover-tail.md#found-on-the-way) after a stall. Open, and without a test: [repairs](bug-large-state.md) at 250 kB/s, a restore that stalls beside an unreachable store after a generation, two false warnings, and a replica that [voted only after 129 s](where-the-time-goes.md#a-fourth-schedule-the-leader-returned-after-two-minutes).
 One signer needed 14 s to exit after SIGTERM, which was not examined. The fresh seed 930000335 (`--member-changes`) made no progress; by its log, it is the limit of two replicas that diverge.
 
 ## Tests that became weaker
