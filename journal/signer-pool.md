@@ -49,7 +49,7 @@ Each open-loop load now starts once building has stopped. The table above predat
 ## One runtime thread per core
 
 With one thread on a two-core signer, a request waited for a batch of signatures, or for a handshake, in front of it. The runtime now has one thread per core.
-[The measurements](building-speed.md#results) show what that gains, and that it costs about a tenth more CPU time at 2,000 requests a second.
+[The measurements](building-speed.md#results) show what that gains, and what it costs: about a tenth more CPU time at 2,000 requests a second, and probably some of the highest rate.
 
 Three divisions were tried on a machine at a load of 60 to 80, where only the CPU time per signature was repeatable. Saturated, it was 300 µs if every thread signs, 306 if half of them do, 306 if all do while the pool has no work, and 304 before.
 The third is kept. If every thread signs, a builder gets a third of the cores, and the stall above would return (computed). If only half do, the signer had four times the wake-ups.
