@@ -267,6 +267,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A large state: its memory, its catch-up, and other long transfers](bug-large-state.md).
 - [Fetches of leaf hashes had no flow control, and nothing waited for them](bug-leaf-hash-fetches.md).
 - [A step of the load failed on an old ledger](bug-load-step-needs-disk.md).
+- [A replica returned late after very many small trees were built](bug-late-return-after-small-trees.md).
 - [A login lacked a required claim, and logins locked admins out](bug-logins-lack-claims-and-lock-admins-out.md).
 - [With 10,000 keys, packet loss stopped all signing](bug-long-record.md).
 - [The manual's commands could overwrite the key-encryption keys](bug-manual-overwrites-secret.md).
@@ -292,6 +293,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The repair from a backup gave a replica another history](bug-repair-mixes-histories.md).
 - [Signers and the status miscounted the replicas during a change](bug-replicas-without-votes.md).
 - [A later restore hid a rollback of the stores](bug-restore-hides-rollback.md).
+- [A restore stalls while a store is down after a generation](bug-restore-stalls-after-generation.md).
 - [A restore puts heads in other regions](bug-restore-misplaces-heads.md).
 - [A memory snapshot resumed a recovery that had long ended](bug-resumed-recovery.md).
 - [A resumed signer repeated an answered call](bug-resumed-signer-repeats-call.md).
