@@ -50,6 +50,7 @@ That moves the CPU time, and saves none. A peak on trees without notice, or on t
 ## Results
 
 `fault-run --stores postgres --keys 8 --pin-signers --prebuilt-seconds 26 outage --seconds 10` ran on otherwise idle AMD EPYC VMs with 32 cores, alternately with 0.5.0. *Unannounced* is the same for 8 s without trees in advance.
+Both releases ran under one `fault-run`, which starts the load once the nodes are idle. So the new build's checks had finished; a peak right after the building would still pay for them.
 In advance, the signers used 100 to 139 CPU seconds against 66 to 81, and the replicas 195 to 257 against 127 to 149; both include the keys' creation. A * marks a run whose vCPUs waited for the host for over 100 s.
 
 ### Each change by itself

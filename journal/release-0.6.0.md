@@ -89,5 +89,9 @@ The independent tries also compared each changed test with its earlier form. The
 - The tests of a return to an older build accept either of its two refusals, so those with kept data no longer reach the check of the state's version.
 - `restore_outlasts_its_timeout_while_the_copies_advance` also accepts a stall; a unit test has its rule.
 - `roles.rs` accepts two or three revoked tokens.
+- With `--prebuilt-seconds`, a fault run now waits until the nodes are idle, without a timeout. So its faults no longer overlap the building and the checks in advance.
+- The simulator's checker accepts `SuspectKeys` after any earlier rollback, so it can miss a needless freeze. Its operator ignores `UnsupportedVersion` from `select_slices`.
+- `finishes_through_crashes_merges_and_changes_of_the_source` has fewer fetches, and no longer runs without excerpts. The archive's random crashes now always allow filters in advance.
+- `completed_copy_keeps_the_records_of_an_unfinished_segment` restarts the replica before the completion.
 
 Not every regression test was seen to fail. For WRONG-2, OUTAGE-1 to OUTAGE-4, LIMIT-5 and most follow-up fixes, the evidence is the script that showed the bug.
