@@ -121,7 +121,7 @@ impl Caller {
             client,
             discontinuity_count,
             content_digest: find_content_digest(headers)?,
-            identity: None,
+            identity: find_call_identity(headers)?,
             ticket,
         })
     }
@@ -227,9 +227,7 @@ impl Caller {
         }
         let connection =
             parts.extensions.remove().expect("the connection adds its account to each request");
-        let caller =
-            Self::from_headers(api, connection, parts.version, &parts.headers, tolerates_seal)?;
-        Ok(Self { identity: find_call_identity(&parts.headers)?, ..caller })
+        Self::from_headers(api, connection, parts.version, &parts.headers, tolerates_seal)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Request headers that decide what is signed.
 
 use axum::http::header::{
-    ACCEPT, AUTHORIZATION, CONTENT_ENCODING, CONTENT_RANGE, CONTENT_TYPE, TRANSFER_ENCODING,
+    ACCEPT, AUTHORIZATION, CONTENT_ENCODING, CONTENT_RANGE, CONTENT_TYPE, EXPECT, TRANSFER_ENCODING,
 };
 use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use base64::Engine as _;
@@ -51,6 +51,12 @@ pub(super) fn classify_path(path: &str) -> Option<&'static str> {
         Some((_, "sign-batch")) => "sign_batch",
         _ => "admin",
     })
+}
+
+/// Whether the client waits for `100 Continue` before it sends the body.
+pub(super) fn expects_continue(headers: &HeaderMap) -> bool {
+    let mut expectations = headers.get_all(EXPECT).iter().flat_map(split_list);
+    expectations.any(|expectation| expectation.eq_ignore_ascii_case("100-continue"))
 }
 
 pub(super) fn find_bearer_token(headers: &HeaderMap) -> Option<&str> {

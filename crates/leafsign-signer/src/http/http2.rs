@@ -8,28 +8,29 @@
 //! leave with the first reply, which saves two writes and a wake-up for their acknowledgement.
 
 use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, SystemTime};
 
-use axum::http::Response;
 use axum::http::header::{CONTENT_LENGTH, DATE};
-use bytes::{Buf, Bytes};
+use axum::http::{Response, StatusCode};
+use bytes::Buf;
 use futures_util::StreamExt;
 use futures_util::future::FutureExt;
 use futures_util::stream::FuturesUnordered;
 use h2::RecvStream;
 use h2::server::SendResponse;
-use hyper::body::{Body, Frame, SizeHint};
 use leafsign_protocol::limits::ATTEMPT_TIMEOUT;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::account::ReplyBuffer;
 use super::budgets::WIDE_WINDOW_BYTES;
 use super::cork::Cork;
+use super::headers::expects_continue;
 use super::refusals::RefusalQueue;
 use super::requests::{Connection, MAX_HEADER_BYTES};
 use super::shedding::{InputBacklog, SheddingStream};
+use super::stream_body::StreamBody;
 use crate::metered_socket::is_reading_limited;
 
 const INITIAL_WINDOW_BYTES: u32 = 128 << 10;
@@ -48,13 +49,6 @@ const REQUEST_HOLD_DURATION: Duration = ATTEMPT_TIMEOUT.checked_div(100).unwrap(
 const REPLY_HOLD_DURATION: Duration = ATTEMPT_TIMEOUT.checked_div(2).unwrap();
 /// A client can send a body of this length without the opening frames (RFC 9113, section 6.9.2).
 const DEFAULT_WINDOW_BYTES: u64 = 65_535;
-
-/// A request's body. A reset is an error whatever its code, so no truncated message is signed.
-struct StreamBody {
-    stream: RecvStream,
-    /// What remains of `Content-Length`, which `h2` enforces.
-    remaining_len: Option<u64>,
-}
 
 /// Serves `stream` until it is closed. After `shutdown`, it finishes the open requests.
 pub(super) async fn serve_http2(
@@ -89,7 +83,7 @@ async fn serve_streams(
         protocol = handshake => protocol?,
         () = &mut shutdown => return Ok(()),
     };
-    let mut streams = FuturesUnordered::new();
+    let (mut streams, mut body_receivers) = (FuturesUnordered::new(), FuturesUnordered::new());
     let mut refusals = RefusalQueue::new(connection);
     let mut backlog = InputBacklog::default();
     let (mut is_window_wide, mut has_had_request) = (false, false);
@@ -103,6 +97,8 @@ async fn serve_streams(
         }
         let mut request_count = 0;
         loop {
+            // These must have emptied `h2` whenever the filter resumes reading.
+            while let Poll::Ready(Some(())) = body_receivers.poll_next_unpin(context) {}
             while let Poll::Ready(Some(_)) = streams.poll_next_unpin(context) {
                 stream.end_hold();
             }
@@ -118,7 +114,7 @@ async fn serve_streams(
             let has_refusals = refusals.needs_shedding() || shedding.get_due_times().is_some();
             shedding.set_mode(backlog.choose_mode(has_refusals));
             // This also writes what the streams have queued.
-            let (mut request, sender) = match protocol.poll_accept(context) {
+            let (mut request, mut sender) = match protocol.poll_accept(context) {
                 Poll::Ready(Some(accepted)) => accepted?,
                 Poll::Ready(None) => return Poll::Ready(Ok(())),
                 Poll::Pending if shedding.resume_reading() => continue,
@@ -133,10 +129,15 @@ async fn serve_streams(
                 }
             };
             let announced_len = request.headers().get(CONTENT_LENGTH);
-            let remaining_len = announced_len.and_then(|value| value.to_str().ok()?.parse().ok());
+            let announced_len = announced_len.and_then(|value| value.to_str().ok()?.parse().ok());
             let is_small = request.body().is_end_stream()
-                || remaining_len.is_some_and(|len| len <= DEFAULT_WINDOW_BYTES);
-            if !std::mem::replace(&mut has_had_request, true) && is_small {
+                || announced_len.is_some_and(|len| len <= DEFAULT_WINDOW_BYTES);
+            let needs_continue =
+                !request.body().is_end_stream() && expects_continue(request.headers());
+            if needs_continue {
+                send_continue(&mut sender);
+            }
+            if !std::mem::replace(&mut has_had_request, true) && is_small && !needs_continue {
                 stream.extend_hold(REPLY_HOLD_DURATION);
             } else {
                 stream.end_hold();
@@ -149,11 +150,23 @@ async fn serve_streams(
                 continue;
             }
             request_count += 1;
-            let request = request.map(|stream| StreamBody { stream, remaining_len });
+            let request = request.map(|stream| {
+                let (body, receiver) = StreamBody::new(stream, announced_len);
+                body_receivers.extend(receiver);
+                body
+            });
             streams.push(send_response(connection.handle_request(request, is_admitted), sender));
         }
     })
     .await
+}
+
+/// Unlike in HTTP/1.1, it precedes any check of the request: a refusal ends only its own stream's upload.
+fn send_continue(sender: &mut SendResponse<ReplyBuffer>) {
+    let mut head = Response::new(());
+    *head.status_mut() = StatusCode::CONTINUE;
+    // The client may have reset the stream.
+    let _ = sender.send_informational(head);
 }
 
 /// Discards what has arrived of a body, and returns whether that was all of it.
@@ -181,30 +194,4 @@ async fn send_response(
     let is_empty = !body.has_remaining();
     let mut stream = sender.send_response(Response::from_parts(head, ()), is_empty)?;
     if is_empty { Ok(()) } else { stream.send_data(body, true) }
-}
-
-impl Body for StreamBody {
-    type Data = Bytes;
-    type Error = h2::Error;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
-        let Some(chunk) = ready!(self.stream.poll_data(context)).transpose()? else {
-            let trailers = ready!(self.stream.poll_trailers(context))?;
-            return Poll::Ready(trailers.map(|trailers| Ok(Frame::trailers(trailers))));
-        };
-        self.stream.flow_control().release_capacity(chunk.len())?;
-        self.remaining_len = self.remaining_len.map(|len| len.saturating_sub(chunk.len() as u64));
-        Poll::Ready(Some(Ok(Frame::data(chunk))))
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.stream.is_end_stream()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        self.remaining_len.map_or_else(SizeHint::new, SizeHint::with_exact)
-    }
 }

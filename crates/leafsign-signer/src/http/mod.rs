@@ -30,6 +30,7 @@ mod requests;
 mod router;
 mod shedding;
 mod signatures;
+mod stream_body;
 mod teams;
 mod ui;
 

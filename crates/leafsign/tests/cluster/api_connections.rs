@@ -39,7 +39,7 @@ async fn connect_tls(cluster: &Cluster) -> tokio_rustls::client::TlsStream<tokio
     stream
 }
 
-async fn connect_http2(cluster: &Cluster) -> SendRequest<Bytes> {
+pub async fn connect_http2(cluster: &Cluster) -> SendRequest<Bytes> {
     let (sender, connection) = h2::client::Builder::new()
         .initial_connection_window_size(1 << 26)
         .handshake(connect_tls(cluster).await)
@@ -49,7 +49,7 @@ async fn connect_http2(cluster: &Cluster) -> SendRequest<Bytes> {
     sender
 }
 
-fn create_sign_head(api: &Api) -> http::request::Builder {
+pub fn create_sign_head(api: &Api) -> http::request::Builder {
     http::Request::post(format!("{}/v1/keys/k/sign", api.endpoint))
         .header("authorization", format!("Bearer {}", api.token))
 }

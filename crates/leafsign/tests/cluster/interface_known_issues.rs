@@ -1,8 +1,5 @@
 //! Known issues of the commands, the API and the keys' settings.
 
-use leafsign_testkit::cluster::wait_until;
-
-use crate::api_fixture::start_cluster;
 use crate::signing_fixture::Fixture;
 
 #[test]
@@ -29,24 +26,4 @@ fn known_issue_refuses_held_leaves_that_leave_no_usable_leaf() {
     fixture.run_shell(&format!("{command} 800 usable"));
     let is_created = fixture.is_successful(&format!("{command} 1000 unusable"));
     assert!(!is_created, "known issue: the held leaves cover the whole key");
-}
-
-#[test]
-#[should_panic(expected = "known issue: HTTP/2 sends no 100 Continue")]
-fn known_issue_answers_expect_100_continue_over_http_2() {
-    let (cluster, api) = start_cluster("");
-    let get_headers = |version: &str| {
-        let mut command = std::process::Command::new("curl");
-        command.args(["--silent", "--dump-header", "-", "--output", "/dev/null", version]);
-        command.args(["--header", "Expect: 100-continue", "--data-binary", "message"]);
-        command.args(["--oauth2-bearer", &api.token, "--cacert"]).arg(cluster.get_ca_path());
-        command.arg(format!("{}/v1/keys/k/sign", api.endpoint));
-        wait_until("curl gets a signature", || {
-            let headers = String::from_utf8(command.output().unwrap().stdout).unwrap();
-            headers.contains(" 200").then_some(headers)
-        })
-    };
-    assert!(get_headers("--http1.1").starts_with("HTTP/1.1 100"));
-    let headers = get_headers("--http2");
-    assert!(headers.starts_with("HTTP/2 100"), "known issue: HTTP/2 sends no 100 Continue");
 }

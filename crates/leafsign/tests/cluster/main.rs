@@ -5,6 +5,7 @@ mod api;
 mod api_connections;
 mod api_fairness;
 mod api_fixture;
+mod api_http2;
 mod api_identifiers;
 mod api_limits;
 mod approvals;

@@ -9,10 +9,11 @@ use tokio::io::ReadBuf;
 use tokio::time::Instant;
 
 use super::super::problem::{PROBLEM_JSON, REFUSAL_BODY};
+use super::super::stream_body::MIN_LONG_FRAME_BYTES;
 use super::Mode;
 use super::frames::{
-    ACK, DATA, END_HEADERS, END_STREAM, FrameHeader, FrameTracker, HEADER_LEN, HEADERS, MAX_VALUE,
-    RST_STREAM, SETTINGS, WINDOW_UPDATE, append_frame,
+    ACK, CONTINUATION, DATA, END_HEADERS, END_STREAM, FrameHeader, FrameTracker, HEADER_LEN,
+    HEADERS, MAX_VALUE, PADDED, RST_STREAM, SETTINGS, WINDOW_UPDATE, append_frame,
 };
 use super::head::Head;
 use super::pending::{PendingRefusals, Refusal, StreamState};
@@ -35,6 +36,9 @@ const MAX_BODY_BYTES: u32 = 16 << 10;
 /// The admission of a request counts only those that `h2` has delivered. So while some are shed,
 /// reading stops after this many others.
 const MAX_UNDELIVERED_COUNT: usize = 4;
+/// `h2` closes the connection if it buffers 256 short DATA frames or more, and reads all input before it
+/// delivers any. So reading stops after this many, until the receivers of the bodies have run.
+const MAX_SHORT_FRAME_COUNT: usize = 64;
 const NO_ERROR: u32 = 0;
 const REFUSED_STREAM: u32 = 7;
 
@@ -51,12 +55,16 @@ pub struct Filter {
     pub passed_len: usize,
     discarded_len: usize,
     expects_continuation: bool,
+    /// The stream of the last frame, if that was discarded.
+    discarded_stream_id: Option<u32>,
     /// The rest of a WINDOW_UPDATE for `h2`.
     grant: BytesMut,
     pub mode: Mode,
     /// Resets by the client so far.
     pub reset_count: u64,
-    pub undelivered_count: usize,
+    /// Requests and short DATA frames that `h2` has got since the last `record_delivery`.
+    undelivered_count: usize,
+    short_frame_count: usize,
     /// The highest IDs that the client has opened, and that `h2` has seen.
     last_stream_id: u32,
     last_passed_id: u32,
@@ -77,6 +85,9 @@ pub struct Filter {
     has_table_setting: bool,
     /// After it acknowledges such settings, the next header block may have to announce that size.
     must_h2_send_headers: bool,
+    /// Whether the client has acknowledged the signer's settings, which give the dynamic table a size
+    /// of 0. No later header block can add to it (RFC 9113, section 4.3.1), so any may be discarded.
+    is_table_disabled: bool,
 }
 
 impl Filter {
@@ -86,10 +97,12 @@ impl Filter {
             passed_len: PREFACE_LEN,
             discarded_len: 0,
             expects_continuation: false,
+            discarded_stream_id: None,
             grant: BytesMut::new(),
             mode: Mode::Off,
             reset_count: 0,
             undelivered_count: 0,
+            short_frame_count: 0,
             last_stream_id: 0,
             last_passed_id: 0,
             refusals: PendingRefusals::default(),
@@ -102,6 +115,7 @@ impl Filter {
             tracker: FrameTracker::default(),
             has_table_setting: false,
             must_h2_send_headers: true,
+            is_table_disabled: false,
         }
     }
 
@@ -145,9 +159,16 @@ impl Filter {
         (self.peak_window_bytes / GRANTED_FRACTION).min(MAX_GRANTED_BYTES)
     }
 
-    /// Whether reading waits until `undelivered_count` is reset.
+    /// Whether reading waits for `record_delivery`.
     pub fn awaits_delivery(&self) -> bool {
-        self.undelivered_count >= MAX_UNDELIVERED_COUNT && self.passed_len == 0
+        self.passed_len == 0
+            && (self.undelivered_count >= MAX_UNDELIVERED_COUNT
+                || self.short_frame_count >= MAX_SHORT_FRAME_COUNT)
+    }
+
+    /// Call it when `h2` has delivered every request that it has read.
+    pub fn record_delivery(&mut self) {
+        (self.undelivered_count, self.short_frame_count) = (0, 0);
     }
 
     /// Returns the time of the first delayed refusal, and that of the last.
@@ -226,9 +247,18 @@ impl Filter {
         let input = std::mem::take(&mut self.input);
         let payload = is_inspected.then(|| &input[HEADER_LEN..frame_len]);
         // Within a header block, any other frame is an error for `h2` to find.
-        let is_discarded =
-            !self.expects_continuation && self.handle_frame(header, payload, is_admitted);
+        let is_discarded = match self.expects_continuation {
+            true => {
+                header.kind == CONTINUATION && self.discarded_stream_id == Some(header.stream_id)
+            }
+            false => self.handle_frame(header, payload, is_admitted),
+        };
         self.input = input;
+        self.discarded_stream_id = is_discarded.then_some(header.stream_id);
+        let is_short = header.payload_len < MIN_LONG_FRAME_BYTES || header.flags & PADDED != 0;
+        self.short_frame_count += usize::from(
+            header.kind == DATA && header.flags & END_STREAM == 0 && is_short && !is_discarded,
+        );
         self.expects_continuation = header.expects_continuation();
         *if is_discarded { &mut self.discarded_len } else { &mut self.passed_len } = frame_len;
         true
@@ -244,22 +274,24 @@ impl Filter {
         self.reset_count += u64::from(header.kind == RST_STREAM);
         match (header.kind, header.stream_id) {
             (SETTINGS, _) => {
+                self.is_table_disabled |= header.flags & ACK != 0;
                 self.handle_settings(payload);
                 false
             }
             (WINDOW_UPDATE, 0) => payload.is_some_and(|payload| self.take_window(payload)),
-            (HEADERS, stream_id) => {
+            (HEADERS, stream_id) if stream_id > self.last_stream_id => {
                 let is_shed =
                     payload.is_some_and(|block| self.shed_request(header, block, is_admitted));
-                self.last_stream_id = self.last_stream_id.max(stream_id);
+                self.last_stream_id = stream_id;
                 if !is_shed {
-                    self.last_passed_id = self.last_passed_id.max(stream_id);
+                    self.last_passed_id = stream_id;
                     self.undelivered_count +=
                         usize::from(self.mode != Mode::Off || !self.refusals.is_empty());
                 }
                 is_shed
             }
-            (DATA | RST_STREAM | WINDOW_UPDATE, _) => self.handle_stream_frame(header),
+            // HEADERS on an earlier stream are its trailers.
+            (DATA | HEADERS | RST_STREAM | WINDOW_UPDATE, _) => self.handle_stream_frame(header),
             _ => false,
         }
     }
@@ -298,7 +330,7 @@ impl Filter {
     ) -> bool {
         let (FrameHeader { flags, stream_id, .. }, now) = (header, Instant::now());
         let is_shed = flags == END_HEADERS
-            && stream_id > self.last_stream_id
+            && self.is_table_disabled
             && stream_id % 2 == 1
             && self.can_respond()
             && self.granted_bytes <= self.get_grant_limit()
@@ -334,18 +366,21 @@ impl Filter {
     }
 
     /// Returns whether the frame belongs to a request that was shed. `h2` takes a stream that it
-    /// never saw for a closed one, but only once it has seen a higher ID.
+    /// never saw for a closed one, but only once it has seen a higher ID, and never at a HEADERS frame.
     fn handle_stream_frame(
         &mut self,
         FrameHeader { kind, flags, stream_id, payload_len }: FrameHeader,
     ) -> bool {
         let state = match kind {
             RST_STREAM => StreamState::Reset,
-            DATA if flags & END_STREAM != 0 => StreamState::Received,
+            DATA | HEADERS if flags & END_STREAM != 0 => StreamState::Received,
             _ => StreamState::Receiving,
         };
         let is_unseen = self.last_passed_id < stream_id && stream_id <= self.last_stream_id;
-        if !self.refusals.update_stream(stream_id, state) && !is_unseen {
+        let is_shed = self.refusals.update_stream(stream_id, state)
+            || is_unseen
+            || kind == HEADERS && self.refusals.is_unfinished(stream_id);
+        if !is_shed {
             return false;
         }
         if kind == DATA {

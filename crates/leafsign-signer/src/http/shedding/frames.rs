@@ -14,6 +14,7 @@ pub const CONTINUATION: u8 = 9;
 pub const END_STREAM: u8 = 1;
 pub const ACK: u8 = 1;
 pub const END_HEADERS: u8 = 4;
+pub const PADDED: u8 = 8;
 
 /// The largest stream ID and the largest window. The highest bit of their fields is reserved.
 pub const MAX_VALUE: u32 = u32::MAX >> 1;

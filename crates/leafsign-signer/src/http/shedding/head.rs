@@ -11,6 +11,7 @@ const POST_INDEX: usize = 3;
 const PATH_INDEXES: [usize; 2] = [4, 5];
 const AUTHORIZATION_INDEX: usize = 23;
 const CONTENT_LENGTH_INDEX: usize = 28;
+const EXPECT_INDEX: usize = 35;
 const MAX_STATIC_INDEX: usize = 61;
 
 /// The symbols of the canonical Huffman code that have 5, 6, 7 and 8 bits, in the order of their codes.
@@ -48,7 +49,8 @@ pub struct Head<'a> {
 
 impl<'a> Head<'a> {
     /// Returns `None` if a field is missing, or if `block` uses the dynamic table. So `h2` still
-    /// decodes the later blocks correctly if it never sees this one.
+    /// decodes the later blocks correctly if it never sees this one. It also returns `None` for a request
+    /// with `Expect`, whose body, for which a refusal waits, follows only a `100 Continue`.
     pub fn parse(mut block: &'a [u8]) -> Option<Self> {
         let (mut is_post, mut path, mut authorization, mut content_length) =
             (false, None, None, None);
@@ -60,13 +62,13 @@ impl<'a> Head<'a> {
                 _ => return None,
             };
             let index = take_integer(&mut block, if is_indexed { 7 } else { 4 })?;
-            if index > MAX_STATIC_INDEX {
+            if index > MAX_STATIC_INDEX || index == EXPECT_INDEX {
                 return None;
             } else if is_indexed {
                 is_post |= index == POST_INDEX;
                 continue;
-            } else if index == 0 {
-                let _name = take_literal(&mut block)?;
+            } else if index == 0 && take_literal(&mut block)?.is_expect_name() {
+                return None;
             }
             let value = Some(take_literal(&mut block)?);
             match index {
@@ -117,6 +119,10 @@ impl<'a> Literal<'a> {
             *slot = symbol;
             (bits, bit_count, len) = (bits << code_bits, bit_count - code_bits, len + 1);
         }
+    }
+
+    fn is_expect_name(self) -> bool {
+        self.bytes.len() <= "expect".len() && self.decode(&mut [0; 8]) == Some("expect")
     }
 
     pub fn get_encoded_prefix(self, max_len: usize) -> &'a [u8] {
@@ -185,6 +191,16 @@ mod tests {
         assert!((0..BLOCK.len()).all(|len| Head::parse(&BLOCK[..len]).is_none()));
         for field in [&b"\x20"[..], b"\x40\x01n\x01v", b"\xbe", b"\x0f\x2f\x01v"] {
             assert!(Head::parse(&[field, BLOCK].concat()).is_none(), "{field:x?}");
+        }
+    }
+
+    #[test]
+    fn parses_no_request_that_expects_100_continue() {
+        for name in [&b"\x0f\x14"[..], b"\x00\x06expect", b"\x00\x85\x2f\x9a\xca\x44\xff"] {
+            assert!(
+                Head::parse(&[BLOCK, name, b"\x0c100-continue"].concat()).is_none(),
+                "{name:x?}"
+            );
         }
     }
 }

@@ -7,7 +7,8 @@
 //!
 //! The two sides of a connection share three things with every stream, and each stays consistent:
 //!
-//! - The dynamic table of HPACK: a request is shed only if its head neither reads nor changes it.
+//! - The dynamic table of HPACK: a request is shed only if its head neither reads nor changes it, and
+//!   only once the client has disabled it, so that its trailers can be discarded too.
 //! - The client's send window: the bytes of a discarded body are returned to it.
 //! - The client's receive window: the filter takes its updates and grants `h2` a part, so the body of a
 //!   503 never uses bytes on which `h2` counts.
@@ -96,7 +97,7 @@ impl<'a, S: AsyncWrite + Unpin, A: Admission> SheddingStream<'a, S, A> {
     pub fn resume_reading(&self) -> bool {
         let State { filter, has_read_all, .. } = &mut *self.0.lock();
         let has_input = filter.awaits_delivery() || filter.is_grant_due();
-        filter.undelivered_count = 0;
+        filter.record_delivery();
         // Otherwise `h2` waits until it can write, and reads afterwards.
         std::mem::take(has_read_all) && has_input
     }

@@ -10,14 +10,18 @@ use super::super::problem::REFUSAL_DELAY;
 /// A client at its limit of streams would wait, so refusals beyond this many are sent at once.
 /// At twice as many, the client does not read, and `h2` applies its limits.
 const MAX_DELAYED_COUNT: usize = 2048;
+/// As many as a connection can have open.
+const MAX_UNFINISHED_COUNT: usize = 4096;
 
-/// Both queues are in order of their stream IDs, and so of their times.
+/// `delayed` and `receiving` are in order of their stream IDs, and so of their times.
 #[derive(Default)]
 pub struct PendingRefusals {
     delayed: VecDeque<Refusal>,
     /// Due refusals whose request's body has not ended. A response would have to be followed by a
     /// reset, after which Node 20 never closes a stream whose body still waits for the window.
     receiving: VecDeque<Refusal>,
+    /// The latest streams that were refused before the end of their request, whose rest may be in flight.
+    unfinished_ids: VecDeque<u32>,
 }
 
 pub struct Refusal {
@@ -80,6 +84,11 @@ impl PendingRefusals {
         true
     }
 
+    /// Whether the stream's refusal was written before the end of its request.
+    pub fn is_unfinished(&self, stream_id: u32) -> bool {
+        self.unfinished_ids.contains(&stream_id)
+    }
+
     /// Removes a refusal that is due. It waits for up to `LINGER_TIMEOUT` for the end of its request's
     /// body, and for `can_respond`.
     pub fn pop_due_refusal(&mut self, now: Instant, can_respond: bool) -> Option<Refusal> {
@@ -93,6 +102,12 @@ impl PendingRefusals {
                 StreamState::Received | StreamState::Reset => return self.delayed.pop_front(),
             }
         }
-        self.receiving.pop_front_if(is_expired).or_else(|| self.delayed.pop_front_if(is_expired))
+        let refusal = self.receiving.pop_front_if(is_expired);
+        let refusal = refusal.or_else(|| self.delayed.pop_front_if(is_expired))?;
+        if refusal.state == StreamState::Receiving {
+            self.unfinished_ids.truncate(MAX_UNFINISHED_COUNT - 1);
+            self.unfinished_ids.push_front(refusal.stream_id);
+        }
+        Some(refusal)
     }
 }

@@ -65,9 +65,12 @@ pub fn is_sign_path(head: &Head) -> bool {
     head.path.decode(&mut [0; 128]).and_then(classify_path) == Some("sign")
 }
 
+/// Returns `None` unless the value is in its plain form, whose token the prefix identifies. The router
+/// also accepts other forms, such as further spaces, and then decides about the admission itself.
 fn hash_token(head: &Head) -> Option<TokenHash> {
     let buffer = &mut [0; MAX_TOKEN_BYTES];
-    head.authorization.decode_prefix(buffer)?.strip_prefix("Bearer ").map(TokenHash::from_token)
+    let token = head.authorization.decode_prefix(buffer)?.strip_prefix("Bearer ")?;
+    token.bytes().all(|byte| byte.is_ascii_graphic()).then(|| TokenHash::from_token(token))
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
-use axum::http::{Request, Response};
+use axum::http::{HeaderMap, Request, Response};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::join_all;
@@ -16,6 +16,7 @@ use tokio::time::sleep;
 
 use super::super::linger::LINGER_TIMEOUT;
 use super::super::problem::{PROBLEM_JSON, REFUSAL_BODY, REFUSAL_DELAY};
+use super::frames::{ACK, END_HEADERS, END_STREAM, HEADERS, SETTINGS, WINDOW_UPDATE, append_frame};
 use super::*;
 
 const REPLY_LEN: usize = 3000;
@@ -251,6 +252,60 @@ async fn refusal_waits_for_a_late_body_and_delays_no_other_refusal() {
     assert_eq!((counts.delivered_count.load(SeqCst), counts.refusal_count.load(SeqCst)), (1, 2));
 }
 
+/// A long trailer section has CONTINUATION frames. `h2` has seen a higher stream ID in half of the cases.
+#[tokio::test(start_paused = true)]
+async fn discards_the_trailers_of_a_shed_request() {
+    let (client, counts) = connect(1 << 20, &create_builder(WIDE_WINDOW_BYTES)).await;
+    for (value_len, has_later_request) in [(1, false), (1, true), (40_000, false), (40_000, true)] {
+        let (response, mut body) = start_call(&client, SIGN_PATH, REFUSED, 32);
+        body.send_data(vec![1; 32].into(), false).unwrap();
+        if has_later_request {
+            assert_eq!(call(&client, SIGN_PATH, ADMITTED, 32).await, 200);
+        }
+        let trailer = ("x-build".parse().unwrap(), "X".repeat(value_len).parse().unwrap());
+        body.send_trailers(HeaderMap::from_iter([trailer])).unwrap();
+        let ended_at = Instant::now();
+        assert_eq!(read_status(response).await, 503);
+        assert!(ended_at.elapsed() <= 2 * REFUSAL_DELAY, "the trailers end the request");
+    }
+    assert_eq!(call(&client, SIGN_PATH, ADMITTED, 32).await, 200);
+    assert_eq!((counts.delivered_count.load(SeqCst), counts.refusal_count.load(SeqCst)), (3, 4));
+}
+
+/// Returns what `h2` gets of the client's `frames`, if no token is admitted.
+fn filter_frames(filter: &mut Filter, frames: &[(u8, u8, u32, &[u8])]) -> Vec<u8> {
+    for (kind, flags, stream_id, payload) in frames {
+        append_frame(&mut filter.input, *kind, *flags, *stream_id, payload);
+    }
+    let mut bytes = vec![0; 1000];
+    let mut buffer = ReadBuf::new(&mut bytes);
+    filter.move_input(&mut buffer, |_| false);
+    buffer.filled().into()
+}
+
+/// An `h2` client sends no trailers after a reset, but they can cross it on the wire.
+#[tokio::test(start_paused = true)]
+async fn sheds_only_without_a_dynamic_table_and_discards_trailers_that_cross_the_refusal() {
+    const HEAD: &[u8] = b"\x83\x04\x0f/v1/keys/k/sign\x1f\x08\x08Bearer t\x0f\x0d\x010";
+    let mut filter = Filter::new();
+    (filter.passed_len, filter.mode) = (0, Mode::NotAdmitted);
+    let mut response = Vec::new();
+    append_frame(&mut response, HEADERS, END_HEADERS, 1, b"\x88");
+    filter.record_output(&response);
+    filter_frames(&mut filter, &[(WINDOW_UPDATE, 0, 0, &WIDE_WINDOW_BYTES.to_be_bytes())]);
+    assert!(filter_frames(&mut filter, &[(HEADERS, END_HEADERS, 3, HEAD)]).ends_with(HEAD));
+    filter_frames(&mut filter, &[(SETTINGS, ACK, 0, &[])]);
+    assert!(filter_frames(&mut filter, &[(HEADERS, END_HEADERS, 5, HEAD)]).is_empty());
+    assert!(!filter_frames(&mut filter, &[(HEADERS, END_HEADERS, 7, b"\x82")]).is_empty());
+
+    tokio::time::advance(REFUSAL_DELAY + LINGER_TIMEOUT).await;
+    assert_eq!(filter.append_output(&mut Vec::new(), MAX_OUTPUT_BYTES), 1);
+    for (stream_id, is_discarded) in [(5, true), (3, false)] {
+        let trailers = (HEADERS, END_HEADERS | END_STREAM, stream_id, &b"\x40\x01n\x01v"[..]);
+        assert_eq!(filter_frames(&mut filter, &[trailers]).is_empty(), is_discarded);
+    }
+}
+
 /// The bodies of the refusals are twice the window, and the client reads none for a while.
 #[tokio::test(start_paused = true)]
 async fn client_that_reads_late_gets_every_refusal_as_a_response() {
@@ -283,6 +338,8 @@ async fn only_a_request_whose_token_the_filter_has_checked_needs_no_second_admis
     for (path, token, len, expected_count) in [
         (SIGN_PATH, ADMITTED, 32, 50),
         (SIGN_PATH, "bearer admitted", 32, 0),
+        (SIGN_PATH, "Bearer  admitted", 32, 0),
+        (SIGN_PATH, "Bearer admitted ", 32, 0),
         (SIGN_PATH, ADMITTED, 20_000, 0),
         ("/v1/keys/key/freeze", ADMITTED, 32, 0),
     ] {
