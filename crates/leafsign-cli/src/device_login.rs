@@ -5,11 +5,15 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use base64::Engine as _;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use leafsign_protocol::login::parse_issuer_url;
 use leafsign_protocol::people::IdentityProvider;
+use reqwest::StatusCode;
 use reqwest::header::CONTENT_TYPE;
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
+use serde_json::Value;
+use sha2::{Digest, Sha256};
 
 use crate::login::{create_client_builder, create_tls_config, get_variable};
 
@@ -18,6 +22,8 @@ const CLIENT_SECRET_VARIABLE: &str = "LEAFSIGN_OIDC_CLIENT_SECRET";
 const GRANT_TYPE: &str = "urn:ietf:params:oauth:grant-type:device_code";
 /// The default of `interval`, and what `slow_down` adds to it.
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// Failed polls double the delay up to this, unless the provider's `interval` is longer.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 #[derive(Deserialize)]
 struct ProviderMetadata {
@@ -26,29 +32,22 @@ struct ProviderMetadata {
     device_authorization_endpoint: Option<String>,
     #[serde(default)]
     scopes_supported: Vec<String>,
+    #[serde(default)]
+    code_challenge_methods_supported: Vec<String>,
 }
 
-#[derive(Deserialize)]
-struct DeviceAuthorization {
-    device_code: String,
-    user_code: String,
-    #[serde(alias = "verification_url")]
-    verification_uri: String,
-    verification_uri_complete: Option<String>,
-    expires_in: u64,
-    interval: Option<u64>,
+/// The reply to a form. Its body is `Null` unless it is JSON.
+struct OauthReply {
+    status: StatusCode,
+    body: Value,
 }
 
-#[derive(Deserialize)]
-struct TokenReply {
-    id_token: String,
-}
-
-#[derive(Deserialize)]
-#[serde(untagged)]
-enum OauthReply<T> {
-    Failure { error: String, error_description: Option<String> },
-    Success(T),
+enum PollOutcome {
+    Token(String),
+    Pending,
+    SlowDown,
+    /// A failure that says nothing about the login.
+    Retry(anyhow::Error),
 }
 
 /// Tells the person where to confirm the login, and returns the ID token once that is done.
@@ -69,42 +68,111 @@ pub async fn fetch_id_token(provider: &IdentityProvider) -> anyhow::Result<Strin
         true => "openid email profile groups",
         false => "openid email profile",
     };
-    let request = http.post(parse_url(&device_url)?);
-    let device = match post_form(request, client_id, &[("scope", scope)]).await? {
-        OauthReply::<DeviceAuthorization>::Success(device) => device,
-        OauthReply::Failure { error, error_description } => {
-            bail!(format_error(&error, error_description))
-        }
-    };
+    // PKCE (RFC 7636) is not part of this grant, but Keycloak can require it.
+    let uses_pkce = metadata.code_challenge_methods_supported.iter().any(|method| method == "S256");
+    let verifier = generate_code_verifier()?;
+    let challenge = URL_SAFE_NO_PAD.encode(Sha256::digest(&verifier));
+    let mut fields = vec![("scope", scope)];
+    if uses_pkce {
+        fields.extend([("code_challenge", &*challenge), ("code_challenge_method", "S256")]);
+    }
+    let device = post_form(http.post(parse_url(&device_url)?), client_id, &fields).await?;
+    let mut fields =
+        vec![("grant_type", GRANT_TYPE), ("device_code", device.get_text(&["device_code"])?)];
+    fields.extend(uses_pkce.then_some(("code_verifier", &*verifier)));
+    let lifetime = device.find_duration("expires_in")?.context("its reply has no `expires_in`")?;
+    let interval = device.find_duration("interval")?.unwrap_or(POLL_INTERVAL);
+    let link =
+        device.get_text(&["verification_uri_complete", "verification_uri", "verification_url"])?;
+    let (code, token_url) =
+        (device.get_text(&["user_code"])?, parse_url(&metadata.token_endpoint)?);
     eprintln!(
         "to log in at {issuer}, open {} and confirm the code {}",
-        device.verification_uri_complete.unwrap_or(device.verification_uri).escape_debug(),
-        device.user_code.escape_debug()
+        link.escape_debug(),
+        code.escape_debug()
     );
-    let (token_url, started_at) = (parse_url(&metadata.token_endpoint)?, Instant::now());
-    let fields = [("grant_type", GRANT_TYPE), ("device_code", &device.device_code)];
-    let mut interval = device.interval.map_or(POLL_INTERVAL, |it| Duration::from_secs(it.max(1)));
-    while started_at.elapsed().as_secs() < device.expires_in {
-        tokio::time::sleep(interval).await;
-        match post_form(http.post(token_url.clone()), client_id, &fields).await {
-            Ok(OauthReply::Success(TokenReply { id_token })) => return Ok(id_token),
-            Ok(OauthReply::Failure { error, error_description }) => match error.as_str() {
-                "authorization_pending" => {}
-                "slow_down" => interval += POLL_INTERVAL,
-                _ => bail!(format_error(&error, error_description)),
-            },
-            Err(error) if error.is_timeout() || error.is_connect() => interval += POLL_INTERVAL,
-            Err(error) => return Err(error).context("its reply has no ID token"),
-        }
-    }
-    bail!("nobody has confirmed the code within {} s", device.expires_in)
+    let request_token = async || post_form(http.post(token_url.clone()), client_id, &fields).await;
+    poll_for_token(lifetime, interval.max(Duration::from_secs(1)), request_token).await
 }
 
-async fn post_form<T: DeserializeOwned>(
+/// The last poll is at the end of the code's `lifetime`, whatever the `interval`.
+async fn poll_for_token(
+    lifetime: Duration,
+    mut interval: Duration,
+    request_token: impl AsyncFn() -> reqwest::Result<OauthReply>,
+) -> anyhow::Result<String> {
+    let (started_at, mut delay, mut last_error) = (Instant::now(), interval, None);
+    while started_at.elapsed() < lifetime {
+        tokio::time::sleep(delay.min(lifetime.saturating_sub(started_at.elapsed()))).await;
+        let outcome = match request_token().await {
+            Ok(reply) => reply.classify_poll()?,
+            Err(error) => PollOutcome::Retry(error.into()),
+        };
+        (delay, last_error) = match outcome {
+            PollOutcome::Token(id_token) => return Ok(id_token),
+            PollOutcome::Pending => (interval, None),
+            PollOutcome::SlowDown => {
+                interval = interval.saturating_add(POLL_INTERVAL);
+                (interval, None)
+            }
+            PollOutcome::Retry(error) => {
+                (delay.saturating_mul(2).min(MAX_RETRY_DELAY).max(interval), Some(error))
+            }
+        };
+    }
+    match last_error {
+        Some(error) => Err(error.context("the code has expired, and the last poll failed")),
+        None => bail!("nobody has confirmed the code within {} s", lifetime.as_secs()),
+    }
+}
+
+impl OauthReply {
+    /// Returns the first of the members `names` that is a string, unless the reply is an error.
+    fn get_text(&self, names: &[&str]) -> anyhow::Result<&str> {
+        let Self { status, body } = self;
+        if let Some(error) = body["error"].as_str() {
+            let description = body["error_description"].as_str().map(|text| format!(": {text:?}"));
+            bail!("it answers {error:?}{}", description.unwrap_or_default());
+        }
+        names.iter().find_map(|name| body[name].as_str()).with_context(|| {
+            format!("its reply with status {status} has no `{}`", names.join("` or `"))
+        })
+    }
+
+    /// Some providers write the seconds as a string.
+    fn find_duration(&self, name: &str) -> anyhow::Result<Option<Duration>> {
+        let seconds = match &self.body[name] {
+            Value::Null => return Ok(None),
+            Value::String(text) => text.parse().ok(),
+            value => value.as_f64(),
+        };
+        let duration = seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+        duration
+            .map(Some)
+            .with_context(|| format!("its `{name}` is {}, expected seconds", self.body[name]))
+    }
+
+    /// Returns an error if the login has failed for good.
+    fn classify_poll(&self) -> anyhow::Result<PollOutcome> {
+        let is_transient = self.status.is_server_error()
+            || matches!(self.status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS);
+        match (self.get_text(&["id_token"]), self.body["error"].as_str()) {
+            (Ok(id_token), _) => Ok(PollOutcome::Token(id_token.into())),
+            (_, Some("authorization_pending")) => Ok(PollOutcome::Pending),
+            (_, Some("slow_down")) => Ok(PollOutcome::SlowDown),
+            (Err(error), Some("access_denied" | "expired_token" | "invalid_grant")) => Err(error),
+            (Err(error), Some("temporarily_unavailable")) => Ok(PollOutcome::Retry(error)),
+            (Err(error), _) if is_transient => Ok(PollOutcome::Retry(error)),
+            (Err(error), _) => Err(error),
+        }
+    }
+}
+
+async fn post_form(
     request: reqwest::RequestBuilder,
     client_id: &str,
     fields: &[(&str, &str)],
-) -> reqwest::Result<OauthReply<T>> {
+) -> reqwest::Result<OauthReply> {
     let secret = get_variable(CLIENT_SECRET_VARIABLE);
     let client_fields =
         ([("client_id", Some(client_id)), ("client_secret", secret.as_deref())]).into_iter();
@@ -113,12 +181,51 @@ async fn post_form<T: DeserializeOwned>(
         .chain(fields.iter().copied());
     let body = serde_urlencoded::to_string(Vec::from_iter(fields)).expect("the fields are texts");
     let request = request.header(CONTENT_TYPE, "application/x-www-form-urlencoded").body(body);
-    request.send().await?.json().await
+    let response = request.send().await?;
+    let status = response.status();
+    Ok(OauthReply {
+        status,
+        body: serde_json::from_slice(&response.bytes().await?).unwrap_or_default(),
+    })
 }
 
-fn format_error(error: &str, description: Option<String>) -> String {
-    format!(
-        "it answers {error:?}{}",
-        description.map(|text| format!(": {text:?}")).unwrap_or_default()
-    )
+fn generate_code_verifier() -> anyhow::Result<String> {
+    let mut bytes = [0; 32];
+    aws_lc_rs::rand::fill(&mut bytes).ok().context("the system has no random numbers")?;
+    Ok(URL_SAFE_NO_PAD.encode(bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn create_reply(status: u16, body: Value) -> OauthReply {
+        OauthReply { status: status.try_into().unwrap(), body }
+    }
+
+    #[test]
+    fn retries_only_a_poll_whose_failure_is_transient() {
+        for (status, error, is_retried) in [
+            (429, json!("too_many_requests"), true),
+            (400, json!("temporarily_unavailable"), true),
+            (503, Value::Null, true),
+            (500, json!("access_denied"), false),
+            (401, json!("invalid_client"), false),
+            (404, Value::Null, false),
+            (200, Value::Null, false),
+        ] {
+            let outcome = create_reply(status, json!({ "error": error })).classify_poll();
+            let is_retry = outcome.ok().map(|it| matches!(it, PollOutcome::Retry(_)));
+            assert_eq!(is_retry, is_retried.then_some(true), "{status} {error}");
+        }
+    }
+
+    #[tokio::test]
+    async fn ends_with_the_code_whatever_the_interval_and_names_the_last_status() {
+        let request_token = async || Ok(create_reply(502, Value::Null));
+        let result = poll_for_token(Duration::from_secs(1), Duration::MAX, request_token).await;
+        assert!(format!("{:#}", result.unwrap_err()).contains("502 Bad Gateway"));
+    }
 }

@@ -94,9 +94,11 @@ impl Person {
     }
 
     /// The name is `email`, or else `preferred_username`. The ID tokens of CI jobs have neither.
+    /// An empty claim counts as absent.
     pub fn from_claims(claims: &Attributes) -> Result<Self, Refusal> {
         let email = claims.get("email").filter(|_| has_verified_email(claims));
-        let name = email.or(claims.get("preferred_username")).ok_or_else(|| {
+        let mut names = email.into_iter().chain(claims.get("preferred_username"));
+        let name = names.find(|name| !name.is_empty()).ok_or_else(|| {
             Refusal::Forbidden(
                 "the ID token names no person: it needs a verified `email` or a `preferred_username`"
                     .into(),
@@ -156,6 +158,12 @@ mod tests {
         }
         let [named, other] = ["alice@acme", "bob"].map(|name| Person::from_name(name).unwrap());
         assert!(named.is_same_person(&alice) && !named.is_same_person(&other));
+    }
+
+    #[test]
+    fn takes_the_user_name_if_the_email_is_empty() {
+        let person = create_person(&[("email", ""), ("preferred_username", "alice")]);
+        assert_eq!(person.unwrap().name, "alice");
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 mod cached_logins;
 mod ceilings;
+mod device_logins;
 mod fixture;
 mod known_issues;
 mod people;
