@@ -8,23 +8,31 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, bail, ensure};
 use leafsign_ledger::KeyEncryptionKey;
 use leafsign_process::config::read_text;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::time::timeout;
 use zeroize::Zeroizing;
 
 pub const KEY_FILE_FIELD: &str = "key_encryption_key_file";
 pub const KEY_COMMAND_FIELD: &str = "key_encryption_key_command";
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a command that has failed may keep its standard error open.
+const STDERR_TIMEOUT: Duration = Duration::from_secs(2);
 /// Their text fits into a socket's buffer; see [`LoadedKeys::pass_to_command`].
 const MAX_KEY_COUNT: usize = 1000;
-const MAX_OUTPUT_LEN: u64 = 128 << 10;
+const MAX_OUTPUT_LEN: usize = 128 << 10;
 const MAX_QUOTED_LEN: usize = 1000;
 /// Is set for a process that replaces this one, and that has the keys on its standard input.
 const INHERITED_KEYS_VARIABLE: &str = "LEAFSIGN_INHERITED_KEYS";
+/// systemd sets it for the processes of a unit.
+const SYSTEMD_VARIABLE: &str = "INVOCATION_ID";
+const SYSTEMD_HINT: &str = "; if it works in a shell, check the systemd unit: ProtectHome hides the \
+                            home directories, and MemoryDenyWriteExecute stops a client with a JIT \
+                            compiler, such as Java or Node";
 
 #[derive(Clone, Debug)]
 pub enum KeySource {
@@ -167,6 +175,9 @@ pub fn read_key_file(path: &Path) -> anyhow::Result<KeyList> {
 }
 
 /// Returns the standard output of a command that succeeds.
+///
+/// A process that the command leaves behind can hold either pipe open. Only the end of the standard
+/// output shows that the list of keys is whole, so that end is awaited, unlike that of the standard error.
 async fn run_command(arguments: &[String], directory: &Path) -> anyhow::Result<Zeroizing<String>> {
     let mut child = tokio::process::Command::new(&arguments[0])
         .args(&arguments[1..])
@@ -178,27 +189,65 @@ async fn run_command(arguments: &[String], directory: &Path) -> anyhow::Result<Z
         .kill_on_drop(true)
         .spawn()
         .context("cannot start it")?;
-    let stdout = read_output(child.stdout.take().expect("it is piped"));
-    let stderr = read_output(child.stderr.take().expect("it is piped"));
-    let run = async { tokio::try_join!(stdout, stderr, async { Ok(child.wait().await?) }) };
-    let (stdout, stderr, status) = tokio::time::timeout(COMMAND_TIMEOUT, run)
-        .await
-        .map_err(|_| anyhow!("it did not finish within {COMMAND_TIMEOUT:?}"))??;
-    // A pipeline can fail with status 0 and no output.
-    ensure!(
-        status.success() && (!stdout.is_empty() || stderr.is_empty()),
-        "it gave no key ({status}): {}",
-        redact_keys(&stderr)
-    );
-    Ok(stdout)
+    let mut stdout = OutputReader::new(child.stdout.take().expect("it is piped"));
+    let mut stderr = OutputReader::new(child.stderr.take().expect("it is piped"));
+    let run = async {
+        let wait_for_exit = async { Ok(child.wait().await?) };
+        tokio::select! {
+            result = async { tokio::try_join!(stdout.read_to_end(), wait_for_exit) } => result,
+            Err(error) = stderr.read_to_end() => Err(error),
+        }
+    };
+    let Ok(result) = timeout(COMMAND_TIMEOUT, run).await else {
+        ensure!(
+            child.try_wait()?.is_none(),
+            "it has exited, but a process that it started kept its standard output open for \
+             {COMMAND_TIMEOUT:?}; redirect the output of that process, as with `>/dev/null`"
+        );
+        bail!("it did not finish within {COMMAND_TIMEOUT:?}");
+    };
+    let ((), status) = result?;
+    if !status.success() || stdout.bytes.is_empty() {
+        let _ = timeout(STDERR_TIMEOUT, stderr.read_to_end()).await;
+        let is_service = std::env::var_os(SYSTEMD_VARIABLE).is_some();
+        // A pipeline can fail with status 0 and no output.
+        ensure!(
+            status.success() && stderr.bytes.is_empty(),
+            "it gave no key ({status}): {}{}",
+            redact_keys(&stderr.decode_text()),
+            if is_service { SYSTEMD_HINT } else { "" }
+        );
+    }
+    // A closed pipe would end an agent at its next message.
+    tokio::spawn(async move { tokio::io::copy(&mut stderr.pipe, &mut tokio::io::sink()).await });
+    Ok(stdout.decode_text())
 }
 
-async fn read_output(pipe: impl AsyncRead + Unpin) -> anyhow::Result<Zeroizing<String>> {
-    // The capacity avoids copies that nothing would zeroize.
-    let mut bytes = Zeroizing::new(Vec::with_capacity(MAX_OUTPUT_LEN as usize));
-    let len = pipe.take(MAX_OUTPUT_LEN).read_to_end(&mut bytes).await? as u64;
-    ensure!(len < MAX_OUTPUT_LEN, "it printed {MAX_OUTPUT_LEN} bytes or more");
-    Ok(String::from_utf8_lossy(&bytes).into_owned().into())
+/// A pipe of the command, and the bytes that it has given so far.
+struct OutputReader<R> {
+    pipe: R,
+    bytes: Zeroizing<Vec<u8>>,
+}
+
+impl<R: AsyncRead + Unpin> OutputReader<R> {
+    fn new(pipe: R) -> Self {
+        // The capacity avoids copies that nothing would zeroize.
+        Self { pipe, bytes: Vec::with_capacity(MAX_OUTPUT_LEN).into() }
+    }
+
+    /// A cancellation loses no bytes.
+    async fn read_to_end(&mut self) -> anyhow::Result<()> {
+        while self.bytes.len() < MAX_OUTPUT_LEN {
+            if self.pipe.read_buf(&mut *self.bytes).await? == 0 {
+                return Ok(());
+            }
+        }
+        bail!("it printed {MAX_OUTPUT_LEN} bytes or more")
+    }
+
+    fn decode_text(&self) -> Zeroizing<String> {
+        String::from_utf8_lossy(&self.bytes).into_owned().into()
+    }
 }
 
 /// Returns the start of `text` on one line, without the words that can encode a key, or a quarter of one
@@ -228,6 +277,24 @@ mod tests {
         let keys = KeyList::parse(&format!("\u{feff}{first} \r\n\r\n{second}")).unwrap();
         assert_eq!(*keys.0, [[0xab; 32], [0xcd; 32]]);
         assert!(KeyList::parse(&keys.format_text()).unwrap() == keys);
+    }
+
+    /// The agent lives until the test removes its directory.
+    #[tokio::test]
+    async fn waits_for_no_agent_that_holds_the_standard_error_open() {
+        let directory = tempfile::tempdir().unwrap();
+        let agent = format!("while [ -d {:?} ]; do sleep 0.1; done >/dev/null &", directory.path());
+        let source = create_source(&format!("{agent} echo {}", "ab".repeat(32)));
+        assert_eq!(*source.read_keys().await.unwrap().0, [[0xab; 32]]);
+        let source = create_source(&format!("{agent} echo denied >&2; exit 2"));
+        let error = format!("{:#}", source.read_keys().await.err().unwrap());
+        assert!(error.contains("(exit status: 2): denied"), "{error}");
+    }
+
+    #[tokio::test]
+    async fn waits_for_the_keys_that_a_child_prints_after_the_exit() {
+        let script = format!("echo {}; (sleep 0.2; echo {}) &", "ab".repeat(32), "cd".repeat(32));
+        assert_eq!(*create_source(&script).read_keys().await.unwrap().0, [[0xab; 32], [0xcd; 32]]);
     }
 
     #[tokio::test]

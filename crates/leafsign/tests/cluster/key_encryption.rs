@@ -10,7 +10,7 @@ use leafsign_ledger::storage::OsFileSystem;
 use leafsign_testkit::cluster::{Node, PortBlock, Process, wait_until};
 
 use crate::recovery_fixture::RecordedCluster;
-use crate::signing_fixture::create_builder;
+use crate::signing_fixture::{Fixture, create_builder};
 
 const MANUAL: &str = include_str!("../../../../docs/operating/key-encryption.md");
 const ROTATE: &str = "leafsign cluster rotate-key-encryption-key";
@@ -241,6 +241,20 @@ fn stores_that_another_secret_has_written_are_not_called_lost() {
     let status = recorded.wait_for_status("", "another key-encryption key");
     assert!(!status.contains("--stores-lost") && !status.contains("bootstrap"), "{status}");
     recorded.assert_failure("leafsign cluster bootstrap --timeout 3", "key-encryption key");
+}
+
+#[test]
+fn names_the_restrictions_of_the_systemd_unit_when_the_command_fails_in_one() {
+    let fixture = Fixture::start("h5w4");
+    let node = fixture.cluster.get_ledger(0);
+    node.kill();
+    let config = std::fs::read_to_string(&node.config_path).unwrap().replace(
+        r#"key_encryption_key_file = "key-encryption.key""#,
+        r#"key_encryption_key_command = ["false"]"#,
+    );
+    std::fs::write(&node.config_path, config).unwrap();
+    let script = format!("INVOCATION_ID=1 leafsign ledger --config {:?}", node.config_path);
+    fixture.assert_failure(&script, 1, "MemoryDenyWriteExecute");
 }
 
 #[test]
