@@ -1,4 +1,4 @@
-# Two unsafe PostgreSQL settings were accepted
+# Unsafe PostgreSQL settings were accepted
 
 **Finder.** A model-made comparison of release 0.5.0 with PostgreSQL's manual.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The check listed only `fsync`, `synchronous_commit`, a standby and an unlogged table.
 
-**Fix.** Every statement checks both settings too.
+**Fix.** Every statement checks both settings too. A second reading added the three developer options that let a server drop or serve a damaged page: `zero_damaged_pages`, `ignore_checksum_failure` and `ignore_invalid_pages`.
 
 **Cost.** A server on ZFS, where `full_page_writes = off` is safe, is refused as well. A replica cannot see the server's file system.
 

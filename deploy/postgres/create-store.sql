@@ -3,6 +3,10 @@
 \set ON_ERROR_STOP on
 \getenv password STORE_PASSWORD
 
+-- A replica refuses a password with more iterations. This changes only the present session.
+DO $$ BEGIN
+    PERFORM set_config(name, least(setting::integer, 100000)::text, false) FROM pg_settings WHERE name = 'scram_iterations';
+END $$;
 CREATE ROLE :"name" LOGIN PASSWORD :'password';
 CREATE DATABASE :"name";
 REVOKE ALL ON DATABASE :"name" FROM PUBLIC;

@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod certificate;
+mod classical;
 mod document;
 mod name;
 mod request;

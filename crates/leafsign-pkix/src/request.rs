@@ -5,9 +5,8 @@ use leafsign_formats::{HSS_ALGORITHM, create_key_info, decode_documents, unwrap_
 use x509_cert::name::Name;
 use x509_cert::request::{CertReq, CertReqInfo};
 use x509_cert::spki::SubjectPublicKeyInfoOwned;
-use x509_parser::certification_request::X509CertificationRequest;
-use x509_parser::prelude::FromDer;
 
+use crate::classical::verify_request;
 use crate::name::{check_name, parse_name};
 use crate::{DocumentKind, Error, SignedDocument, UnsignedDocument, decode_der};
 
@@ -36,12 +35,8 @@ impl Subject {
             let document = SignedDocument::from_der(der).expect("it is a request");
             document.verify_signature(unwrap_key_info(&info.public_key)?)?;
         } else {
-            let request = X509CertificationRequest::from_der(der).map_err(Into::into);
-            request.and_then(|(_, request)| request.verify_signature()).map_err(|error| {
-                Error::Unusable(format!(
-                    "cannot verify its signature of algorithm {}: {error}",
-                    algorithm.oid
-                ))
+            verify_request(der).map_err(|cause| {
+                Error::Unusable(format!("cannot verify its signature: {cause}"))
             })?;
         }
         if info.subject.is_empty() {

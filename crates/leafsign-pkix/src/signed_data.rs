@@ -133,15 +133,16 @@ pub struct CmsSignature {
 }
 
 impl CmsSignature {
-    /// Returns `None` if the file is no CMS value.
+    /// Returns `None` if the file is no CMS value. It may be in BER, as RFC 5652 allows.
     pub fn parse_file(bytes: &[u8]) -> Option<Result<Self, Error>> {
         let documents = decode_documents(bytes).ok()?;
-        let info = documents.iter().find_map(|der| ContentInfo::from_der(der).ok())?;
+        let info = documents.iter().find_map(|ber| ContentInfo::from_ber(ber).ok())?;
         Some(Self::from_content_info(&info))
     }
 
     fn from_content_info(info: &ContentInfo) -> Result<Self, Error> {
-        let signed_data: SignedData = decode_der("CMS signature", &info.content.to_der()?)?;
+        let signed_data = SignedData::from_ber(&info.content.to_der()?)
+            .map_err(|cause| Error::Decode { expected: "CMS signature", cause })?;
         let signers = Vec::from_iter(
             signed_data.signer_infos.0.iter().filter(|it| it.signature_algorithm == HSS_ALGORITHM),
         );

@@ -19,7 +19,7 @@ mod store_url;
 
 pub use object_store;
 
-pub use self::bucket::{compute_content_etag, is_object_absent, open_bucket};
+pub use self::bucket::{compute_content_etag, is_object_absent, is_range_refused, open_bucket};
 pub use self::certificates::list_certificate_expiry_times;
 pub use self::error::{StoreError, describe_error};
 pub use self::identity::{IDENTITY_PREFIX_LEN, ObjectOwner};

@@ -13,7 +13,7 @@ use leafsign_ledger::backup::{Backup, BackupStore, DirectoryStore, RestorePoint}
 use leafsign_ledger::storage::{OsFileSystem, Result, StorageError};
 use leafsign_store::object_store::path::Path;
 use leafsign_store::object_store::{self, GetOptions, ObjectStore, ObjectStoreExt};
-use leafsign_store::{StoreUrl, describe_error, is_object_absent, open_bucket};
+use leafsign_store::{StoreUrl, describe_error, is_object_absent, is_range_refused, open_bucket};
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 
@@ -200,10 +200,20 @@ impl BucketStore {
     }
 
     fn request_object(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Vec<u8>>> {
-        let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
+        let options = GetOptions { range: range.clone().map(Into::into), ..GetOptions::default() };
+        let path = self.prefix.clone().join(name);
         self.run_request("read", name, async {
-            match self.client.get_opts(&self.prefix.clone().join(name), options).await {
+            match self.client.get_opts(&path, options).await {
                 Err(error) if is_object_absent(&error) => Ok(None),
+                Err(error)
+                    if let Some(range) = range
+                        && is_range_refused(&error) =>
+                {
+                    let bytes = self.client.get(&path).await?.bytes().await?;
+                    let [start, end] =
+                        [range.start, range.end].map(|it| bytes.len().min(it as usize));
+                    Ok(Some(bytes[start..end].into()))
+                }
                 response => Ok(Some(response?.bytes().await?.into())),
             }
         })
@@ -262,5 +272,29 @@ impl BackupStore for BucketStore {
                 result => result,
             }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use leafsign_testkit::s3::S3Server;
+
+    use super::*;
+
+    #[test]
+    fn reads_fewer_bytes_of_a_range_that_passes_the_end_of_a_buckets_object() {
+        let (server, runtime) = (S3Server::start(), tokio::runtime::Runtime::new().unwrap());
+        let url = server.get_store_url("backup");
+        let location = runtime.block_on(async { BackupLocation::parse(url.as_ref()) }).unwrap();
+        let store = location.open_for_writing().unwrap();
+        for (bytes, range, expected) in
+            [("abc", 1..9, "bc"), ("abc", 3..9, ""), ("abc", 8..9, ""), ("", 0..9, "")]
+        {
+            store.write_object("object", bytes.into()).unwrap();
+            assert_eq!(
+                store.read_object("object", Some(range)).unwrap().unwrap(),
+                expected.as_bytes()
+            );
+        }
     }
 }

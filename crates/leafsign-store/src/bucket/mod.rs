@@ -292,8 +292,8 @@ fn is_failed_condition(error: &Error, expects_version: bool) -> bool {
         || expects_version && is_object_absent(error)
 }
 
-/// Returns whether the object is empty, or the server has ignored the request's range.
-fn is_range_refused(error: &Error) -> bool {
+/// Returns whether the object ends before the request's range, or the server has ignored that range.
+pub fn is_range_refused(error: &Error) -> bool {
     find_response(error).and_then(RetryError::status).map(u16::from) == Some(416)
         || error.to_string().contains("non-partial response")
 }

@@ -187,6 +187,15 @@ impl Connection {
 
 /// Returns SQL that evaluates to the reason why the server cannot be a store, or to `NULL`.
 pub(super) fn format_problem_expression() -> String {
+    // Each lets the server drop or serve a damaged page. Old servers lack some of them.
+    let damage_cases = ["zero_damaged_pages", "ignore_checksum_failure", "ignore_invalid_pages"]
+        .map(|name| {
+            format!(
+                "WHEN current_setting('{name}', true) = 'on' THEN '{name} is on, so damage to a \
+                 page could undo writes without an error; set {name} = off'"
+            )
+        })
+        .join(" ");
     format!(
         "CASE WHEN pg_is_in_recovery() \
            THEN 'the server is a standby, whose reads may be stale; name the primary' \
@@ -201,6 +210,7 @@ pub(super) fn format_problem_expression() -> String {
          WHEN current_setting('data_sync_retry') = 'on' \
            THEN 'data_sync_retry is on, so a failed fsync could undo writes; set \
                  data_sync_retry = off, and restart the server' \
+         {damage_cases} \
          WHEN (SELECT relpersistence != 'p' FROM pg_class WHERE oid = to_regclass('{TABLE}')) \
            THEN 'the table is unlogged, so a crash would empty it; run ALTER TABLE {TABLE} SET \
                  LOGGED' END"

@@ -9,14 +9,13 @@ use futures_util::stream::FuturesUnordered;
 use tokio::task::JoinHandle;
 use tokio_postgres::Client;
 use tokio_postgres::config::{ChannelBinding, SslMode, SslNegotiation};
-use tokio_postgres::tls::MakeTlsConnect;
-use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::authentication::{AllowedMethods, MethodFilter};
 use super::password_file::find_password;
 use super::settings::Settings;
 use super::socket::{Address, Socket, find_tcp_host, get_port, list_addresses, open_socket};
 use super::tls::TlsConfig;
+use super::tls_stream::TlsConnector;
 use crate::connections::REQUEST_TIMEOUT;
 use crate::error::describe_error;
 use crate::libpq_parameters::parse_methods;
@@ -137,11 +136,8 @@ impl Login {
     }
 
     async fn log_in(&self, socket: Socket, mode: SslMode) -> BackendResult<Session> {
-        let mut connector = MakeRustlsConnect::new(self.tls.client.clone());
-        let tls = MakeTlsConnect::<MethodFilter<Socket>>::make_tls_connect(
-            &mut connector,
-            &self.get_server_name().unwrap_or_default(),
-        )?;
+        let server_name = self.get_server_name().unwrap_or_default();
+        let tls = TlsConnector { config: self.tls.client.clone().into(), server_name };
         let socket = MethodFilter::new(socket, self.allowed_methods.clone());
         let tls = MethodFilter::new(tls, self.allowed_methods.clone());
         let mut config = self.config.clone();
@@ -167,6 +163,14 @@ impl Login {
             (text, _) if text.contains("HandshakeFailure") => format!(
                 "{text} (the server's key type or ciphers are unsupported: its key must be RSA, \
                  ECDSA or Ed25519, not RSA-PSS)"
+            ),
+            (text, _) if text.contains("did not use channel binding") => format!(
+                "{text} (channel_binding=require needs TLS, SCRAM, and a server certificate whose \
+                 signature algorithm has a hash function, unlike Ed25519)"
+            ),
+            (text, _) if text.contains("SCRAM iteration count") => format!(
+                "{text} (the limit is 100000; run `SET scram_iterations = 100000` on the server, and \
+                 then set the role's password again in that session)"
             ),
             (text, _) => text,
         }

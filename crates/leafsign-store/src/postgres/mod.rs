@@ -12,6 +12,7 @@ mod patched_row;
 mod settings;
 mod socket;
 mod tls;
+mod tls_stream;
 
 use std::collections::HashMap;
 use std::sync::Arc;

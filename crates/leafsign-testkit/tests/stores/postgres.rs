@@ -97,9 +97,19 @@ async fn refuses_a_server_that_could_undo_a_write() {
         ("unlogged", false) => {
             _ = server.run_sql("store", &["ALTER TABLE leafsign_objects SET LOGGED"])
         }
+        ("zero_damaged_pages" | "ignore_checksum_failure", _) => {
+            server.reload_setting(problem, if is_present { "on" } else { "off" })
+        }
         (setting, _) => server.reload_setting(setting, if is_present { "off" } else { "on" }),
     };
-    for problem in ["fsync", "synchronous_commit", "full_page_writes", "unlogged"] {
+    for problem in [
+        "fsync",
+        "synchronous_commit",
+        "full_page_writes",
+        "zero_damaged_pages",
+        "ignore_checksum_failure",
+        "unlogged",
+    ] {
         // The store's connection is from before the change.
         set_problem(problem, true);
         let error = store.write(HEAD, "unsafe".into(), Some(&head.version)).await.unwrap_err();
@@ -111,10 +121,15 @@ async fn refuses_a_server_that_could_undo_a_write() {
     let session_url = format!("{url}&options=-c%20synchronous_commit%3Doff");
     assert_read_error(&open_store(&session_url), "synchronous_commit is off").await;
 
-    // Only a restart changes this setting.
-    server.run_sql("postgres", &["ALTER SYSTEM SET data_sync_retry = on"]);
-    server.restart();
-    assert_read_error(&open_store(&url), "data_sync_retry is on").await;
+    // Only a restart changes these settings.
+    for setting in ["data_sync_retry", "ignore_invalid_pages"] {
+        server.run_sql(
+            "postgres",
+            &["ALTER SYSTEM RESET ALL", &format!("ALTER SYSTEM SET {setting} = on")],
+        );
+        server.restart();
+        assert_read_error(&open_store(&url), &format!("{setting} is on")).await;
+    }
 
     std::fs::write(server.get_path("data/standby.signal"), "").unwrap();
     server.restart();
@@ -214,17 +229,63 @@ async fn verifies_certificates_and_passwords_as_libpq_does() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn names_an_unsupported_key_type_of_the_server() {
-    let server = PostgresServer::start();
-    let url = server.create_store("store");
-    let arguments = "req -x509 -newkey rsa-pss -nodes -subj /CN=store \
-                     -addext subjectAltName=IP:127.0.0.1 -keyout server.key -out server.crt";
+/// Restarts `server` with a new self-signed certificate, which `openssl req` creates with `options`.
+fn replace_certificate(server: &PostgresServer, options: &str) {
+    let arguments = format!(
+        "req -x509 {options} -nodes -subj /CN=store -addext subjectAltName=IP:127.0.0.1 \
+         -keyout server.key -out server.crt"
+    );
     let mut command = std::process::Command::new("openssl");
     let output = command.args(arguments.split(' ')).current_dir(server.get_path("")).output();
     assert!(output.as_ref().unwrap().status.success(), "{output:?}");
     server.restart();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn names_an_unsupported_key_type_of_the_server() {
+    let server = PostgresServer::start();
+    let url = server.create_store("store");
+    replace_certificate(&server, "-newkey rsa-pss");
     assert_read_error(&open_store(&url), "RSA-PSS").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn binds_the_login_to_a_certificate_with_any_hash_function() {
+    let server = PostgresServer::start();
+    let url = server.create_store("store");
+    let binding_url = format!("{url}&channel_binding=require");
+    let ecdsa = "-newkey ec -pkeyopt ec_paramgen_curve:P-256";
+    let pss = "-newkey rsa:2048 -sigopt rsa_padding_mode:pss -sigopt rsa_pss_saltlen:digest";
+    for (key_options, hashes) in [
+        (ecdsa, &["sha224", "sha384", "sha512", "sha3-224", "sha3-256"][..]),
+        ("-newkey rsa:2048", &["sha224", "sha3-512"]),
+        (pss, &["sha256", "sha384"]),
+    ] {
+        for hash in hashes {
+            replace_certificate(&server, &format!("{key_options} -{hash}"));
+            assert_eq!(
+                open_store(&binding_url).read(HEAD).await,
+                Ok(None),
+                "{key_options} -{hash}"
+            );
+        }
+    }
+    for options in ["-newkey ed25519", "-newkey rsa:2048 -sha512-256"] {
+        replace_certificate(&server, options);
+        assert_eq!(open_store(&url).read(HEAD).await, Ok(None), "{options}");
+        assert_read_error(&open_store(&binding_url), "unlike Ed25519").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn creates_a_role_within_the_limit_of_scram_iterations_and_names_that_limit() {
+    let server = PostgresServer::start();
+    server.reload_setting("scram_iterations", "100001");
+    let url = server.create_store("store");
+    let query = "SELECT split_part(rolpassword, ':', 1) FROM pg_authid WHERE rolname = 'store'";
+    assert_eq!(server.run_sql("postgres", &[query]), "SCRAM-SHA-256$100000");
+    server.run_sql("postgres", &[&format!("ALTER ROLE store PASSWORD '{PASSWORD}'")]);
+    assert_read_error(&open_store(&url), "SET scram_iterations = 100000").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -31,7 +31,7 @@ fn count_spent_leaves(fixture: &Fixture) -> [u64; 3] {
         .map(|key| fixture.run_json(&format!("key status {key}"))["spent"].as_u64().unwrap())
 }
 
-fn write_edited_copy(fixture: &Fixture, name: &str, old: &[u8], new: &[u8]) {
+pub fn write_edited_copy(fixture: &Fixture, name: &str, old: &[u8], new: &[u8]) {
     let mut bytes = fixture.read_file(name);
     let offset = bytes.windows(old.len()).position(|window| window == old).unwrap();
     bytes[offset..][..new.len()].copy_from_slice(new);

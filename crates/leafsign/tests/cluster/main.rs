@@ -20,6 +20,7 @@ mod bounds;
 mod caliptra;
 mod cases;
 mod certificates;
+mod certificates_foreign;
 mod commands;
 mod commands_admin;
 mod commands_files;
