@@ -2,6 +2,7 @@
 
 mod cached_logins;
 mod ceilings;
+mod expired_logins;
 mod fixture;
 mod known_issues;
 mod people;
