@@ -4,12 +4,12 @@ mod cached_logins;
 mod ceilings;
 mod expired_logins;
 mod fixture;
-mod known_issues;
 mod people;
 mod provider;
 mod resent_logins;
 mod retirement;
 mod rollover;
+mod waiting_commands;
 
 use leafsign_testkit::cluster::{Process, wait_until};
 use reqwest::Version;
