@@ -32,8 +32,8 @@ const KEY_CREATION_TIME: Duration = Duration::from_secs(6 * 3600);
 impl Client {
     /// Returns the cluster's public key of `name` and its profile, even while the ledger is sealed.
     pub async fn fetch_public_key(&self, name: &str) -> Result<PublicKeyInfo, Error> {
-        let request = Request::new(Method::GET, format_path("key", name, "/public-key")?);
-        let exchange = self.send_with_retries(request, ADMIN_TIME, decode_public_key).await;
+        let mut request = Request::new(Method::GET, format_path("key", name, "/public-key")?);
+        let exchange = self.send_with_retries(&mut request, ADMIN_TIME, decode_public_key).await;
         match exchange.result? {
             (public_key, Some(profile)) => Ok(PublicKeyInfo { public_key, profile }),
             // A signer of release 0.4.0 does not send the profile.
@@ -169,7 +169,8 @@ impl Client {
         label: Option<String>,
     ) -> Result<NewToken, Error> {
         let path = format_path("team", team, "/tokens")?;
-        let purpose = (self.token_hash, "token", team, role, expires_in_seconds);
+        let purpose =
+            (self.credentials.get_present_token().hash, "token", team, role, expires_in_seconds);
         let secret = derive_secret(&rand::random(), &purpose);
         let token = format_token(&secret);
         let id = TokenHash::from_token(&token).to_token_id();
@@ -203,7 +204,7 @@ impl Client {
         let id = id.to_ascii_lowercase();
         let request =
             Request::new(Method::DELETE, format_path("team", team, &format!("/tokens/{id}"))?);
-        let is_own_token = id == self.token_hash.to_token_id();
+        let is_own_token = id == self.get_token_id();
         self.send_identified(request, ADMIN_TIME, decode_no_content).await?.result?;
         match self.list_tokens(team).await {
             Err(error) if is_own_token && error.get_code() == Some(ErrorCode::Unauthenticated) => {
@@ -255,7 +256,7 @@ impl Client {
         path: String,
         extra_time: Duration,
     ) -> Result<T, Error> {
-        self.send_with_retries(Request::new(Method::GET, path), extra_time, decode_json)
+        self.send_with_retries(&mut Request::new(Method::GET, path), extra_time, decode_json)
             .await
             .result
     }

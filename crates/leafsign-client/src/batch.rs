@@ -1,8 +1,5 @@
 //! Calls of `sign-batch`: their encodings, the retries of single results, and verification.
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
@@ -12,7 +9,6 @@ use leafsign_lms::{VerifyJob, verify_hss_batch};
 use leafsign_protocol::http::{SignBatchBody, SignBatchItem, SignBatchReply, SignBatchResult};
 use leafsign_protocol::limits::{BATCH_TIME_PER_REQUEST, MAX_BATCH_COUNT};
 use leafsign_protocol::{Attributes, Refusal};
-use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::attempt_history::AttemptHistory;
@@ -21,14 +17,8 @@ use crate::encoding::{create_json_request, format_path, parse_json};
 use crate::message::run_blocking;
 use crate::reply_kind::decode_json;
 use crate::retry::Exchange;
-use crate::signing::decode_signature;
+use crate::signing::{BATCH_RETRY_DELAY, decode_signature};
 use crate::{Client, Error, Signature, UnverifiedReply};
-
-const BATCH_RETRY_DELAY: Duration = Duration::from_secs(1);
-
-/// When any of several batches last got a signature. They compete for one rate limit, so each goes on
-/// while another one advances.
-pub(crate) type LastSignatureTime = Arc<Mutex<Option<Instant>>>;
 
 /// One message of a batch.
 #[derive(Clone, Debug)]
@@ -57,19 +47,9 @@ impl Client {
         requests: &[BatchRequest],
         annotations: &[Attributes],
     ) -> Result<Vec<Result<Signature, Error>>, Error> {
-        self.sign_and_verify_batch(key, requests, annotations, &LastSignatureTime::default()).await
-    }
-
-    pub(crate) async fn sign_and_verify_batch(
-        &self,
-        key: &str,
-        requests: &[BatchRequest],
-        annotations: &[Attributes],
-        last_signature_time: &LastSignatureTime,
-    ) -> Result<Vec<Result<Signature, Error>>, Error> {
         // Its refusal must not end a batch that is in flight.
         let public_key = self.get_public_key(key).await?;
-        let results = self.complete_batch(key, requests, annotations, last_signature_time).await?;
+        let results = self.complete_batch(key, requests, annotations).await?;
         let messages: Vec<Bytes> = requests.iter().map(|request| request.message.clone()).collect();
         let key = key.to_owned();
         Ok(run_blocking(move || verify_results(&key, &public_key, &messages, results)).await)
@@ -115,14 +95,16 @@ impl Client {
         key: &str,
         requests: &[BatchRequest],
         annotations: &[Attributes],
-        last_signature_time: &LastSignatureTime,
     ) -> Result<Vec<Result<Signature, Error>>, Error> {
+        let last_signature_time = self.last_signature_time.clone().unwrap_or_default();
         let UnverifiedReply { result, attempts } =
             self.send_batch(key, requests, annotations).await;
         let mut history = AttemptHistory::default();
         history.add_call(&attempts, result.is_ok());
         let mut results = result.map_err(|error| history.check_refusal(error))?;
         let mut histories = vec![history; results.len()];
+        // A login can expire within a batch. A call that fails as a whole has tried to renew it.
+        let mut can_renew_login = self.credentials.is_renewable();
         let replied_at = Instant::now();
         if results.iter().any(Result::is_ok) {
             *last_signature_time.lock() = Some(replied_at);
@@ -130,8 +112,8 @@ impl Client {
         loop {
             let progress_at =
                 last_signature_time.lock().map_or(replied_at, |time| time.max(replied_at));
-            let indexes: Vec<usize> =
-                (0..results.len()).filter(|&index| is_retryable(&results[index])).collect();
+            let is_repeated = |index: &usize| is_retryable(&results[*index], can_renew_login);
+            let indexes: Vec<usize> = (0..results.len()).filter(is_repeated).collect();
             if indexes.is_empty() || progress_at.elapsed() + BATCH_RETRY_DELAY > self.timeout {
                 let check_result = |(result, history): (Result<_, _>, AttemptHistory)| {
                     result.map_err(|error| history.check_refusal(error))
@@ -148,6 +130,7 @@ impl Client {
                 histories[index].add_result(&results[index]);
                 histories[index].add_call(&reply.attempts, reply.result.is_ok());
             }
+            can_renew_login &= reply.result.is_ok();
             let retry_results =
                 reply.result.unwrap_or_else(|error| vec![Err(error); retries.len()]);
             for (index, result) in indexes.into_iter().zip(retry_results) {
@@ -226,7 +209,9 @@ fn verify_results(
     results
 }
 
-fn is_retryable(result: &Result<Signature, Error>) -> bool {
-    use leafsign_protocol::ErrorCode::{LedgerSealed, RateLimited, Unavailable};
-    matches!(result, Err(Error::Refused(problem)) if matches!(problem.code, RateLimited | Unavailable | LedgerSealed))
+fn is_retryable(result: &Result<Signature, Error>, can_renew_login: bool) -> bool {
+    use leafsign_protocol::ErrorCode::{LedgerSealed, RateLimited, Unauthenticated, Unavailable};
+    let Err(Error::Refused(problem)) = result else { return false };
+    matches!(problem.code, RateLimited | Unavailable | LedgerSealed)
+        || (problem.code == Unauthenticated && can_renew_login)
 }

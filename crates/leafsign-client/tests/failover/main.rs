@@ -4,10 +4,11 @@ mod addresses;
 mod changed_files;
 mod changes;
 mod gateways;
-mod known_issues;
+mod job_logins;
 mod load_balancers;
 mod mock;
 mod overload;
+mod pipeline;
 mod silence;
 mod unanswered_attempts;
 
