@@ -1,6 +1,6 @@
-# `sign-batch` fails on slow links and under low rate limits, and leaves its region
+# `sign-batch` failed on slow links and under low rate limits, and left its region
 
-**Found by** a model-made test of distant and failing signers, on real processes of release 0.5.0. **Open.** All three causes are in `crates/leafsign-client/src/pipeline.rs`, which Python's `sign_batch` uses too.
+**Found by** a model-made test of distant and failing signers, on real processes of release 0.5.0. All three causes were in `crates/leafsign-client/src/pipeline.rs`, which Python's `sign_batch` uses too.
 
 ## Slow links
 
@@ -15,9 +15,14 @@ In one run each, six signers at 1 Mbit/s failed at line 3,251, while 12 signers 
 
 **Cause.** Each endpoint's window starts at 500 requests. The link's window starts at 2 MiB, and counts no reply bytes. Each concurrent transfer then falls below the signers' minimum of 16 KiB/s, the signer ends it, and the retries are as concurrent. By that arithmetic, 60 signers need about 8 Mbit/s.
 
-**Proposed fix.** Count the expected reply bytes in `link_window`, and start it at one group, as `sign` does. Measure the start of a campaign on a fast link afterwards.
+**Fix.** `link_window.rs` counts 1 KiB of reply for each request. It admits one call, and beside it the bytes that the link has carried in the last 4 s. On a fast link, the rounds have 1, 5 and 25 groups.
 
-**Test.** `known_issue_starts_only_the_calls_that_a_slow_link_can_carry`
+**Options.** The window of `sign` has a period of 1 s, and stays at its minimum if a group takes longer, as on a busy signer. The endpoints' `DelayWindow` estimates the rate from one call's delay. That is wrong for a shared link, where a short call overtakes a long one.
+A first version counted every running byte. A long message then ran alone, and the short lines behind it waited without need.
+
+**What remains.** A link that becomes several times slower during a run still has the calls of its earlier rate. A single transfer needs 16 KiB/s.
+
+**Test.** `starts_only_the_calls_that_a_slow_link_can_carry`, and the tests in `link_window.rs`
 
 ## A long line under a rate limit
 
@@ -25,9 +30,9 @@ Give a team `--rate-limit 1`, and sign 70 lines, of which lines 21 and 41 have 6
 
 **Cause.** `Group::sign` sends a message above 512 KiB with `Client::sign`, which ignores `last_signature_time`.
 
-**Proposed fix.** Repeat that call after `rate_limited` while any group advances.
+**Fix.** Every upload of a pipeline is repeated after `rate_limited`, for as long as any group has got a signature within the timeout. That covers a batch that is refused as a whole too.
 
-**Test.** `known_issue_retries_a_long_message_while_the_rate_limit_admits_others`
+**Test.** `retries_a_long_message_while_the_rate_limit_admits_others`
 
 ## `--region` with one signer down
 
@@ -35,6 +40,6 @@ List one signer of `west` first in the client file, and three of `east`. Stop on
 
 **Cause.** `start_groups` keeps assigning groups to the stopped endpoint. Their calls then choose an endpoint by the client file's order.
 
-**Proposed fix.** Skip endpoints that are not ready while the region has others, and rank the selected region first for failovers.
+**Fix.** A pipeline's calls rank the region of its first endpoint before all others. Without `--region`, that is the client file's first region, as before.
 
-**Test.** `known_issue_fails_over_within_the_selected_region`
+**Test.** `fails_over_within_the_selected_region`

@@ -32,8 +32,8 @@ const KEY_CREATION_TIME: Duration = Duration::from_secs(6 * 3600);
 impl Client {
     /// Returns the cluster's public key of `name` and its profile, even while the ledger is sealed.
     pub async fn fetch_public_key(&self, name: &str) -> Result<PublicKeyInfo, Error> {
-        let request = Request::new(Method::GET, format_path("key", name, "/public-key")?);
-        let exchange = self.send_with_retries(request, ADMIN_TIME, decode_public_key).await;
+        let mut request = Request::new(Method::GET, format_path("key", name, "/public-key")?);
+        let exchange = self.send_with_retries(&mut request, ADMIN_TIME, decode_public_key).await;
         match exchange.result? {
             (public_key, Some(profile)) => Ok(PublicKeyInfo { public_key, profile }),
             // A signer of release 0.4.0 does not send the profile.
@@ -255,7 +255,7 @@ impl Client {
         path: String,
         extra_time: Duration,
     ) -> Result<T, Error> {
-        self.send_with_retries(Request::new(Method::GET, path), extra_time, decode_json)
+        self.send_with_retries(&mut Request::new(Method::GET, path), extra_time, decode_json)
             .await
             .result
     }

@@ -29,7 +29,7 @@ pub struct AuditPages<'a> {
 impl Client {
     /// Returns one page of audit records. If it has a `gap`, lost records may have matched too.
     pub async fn search_audit(&self, query: &AuditQuery) -> Result<AuditPage, Error> {
-        self.send_with_retries(create_request(query)?, ADMIN_TIME, decode_json).await.result
+        self.send_with_retries(&mut create_request(query)?, ADMIN_TIME, decode_json).await.result
     }
 
     /// Returns every page of `query`. Without a `limit`, pages have the maximum length.
@@ -50,9 +50,12 @@ impl AuditPages<'_> {
     /// next one is fetched.
     pub async fn fetch_encoded_page(&mut self) -> Result<Option<EncodedAuditPage>, Error> {
         let Some(query) = &mut self.next_query else { return Ok(None) };
-        let request = create_request(query)?;
-        let (page, next_cursor) =
-            self.client.send_with_retries(request, ADMIN_TIME, decode_next_cursor).await.result?;
+        let mut request = create_request(query)?;
+        let (page, next_cursor) = self
+            .client
+            .send_with_retries(&mut request, ADMIN_TIME, decode_next_cursor)
+            .await
+            .result?;
         query.cursor = next_cursor;
         self.next_query.take_if(|query| query.cursor.is_none());
         Ok(Some(page))

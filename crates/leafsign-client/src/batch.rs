@@ -24,9 +24,9 @@ use crate::retry::Exchange;
 use crate::signing::decode_signature;
 use crate::{Client, Error, Signature, UnverifiedReply};
 
-const BATCH_RETRY_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const BATCH_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// When any of several batches last got a signature. They compete for one rate limit, so each goes on
+/// When any of several calls last got a signature. They compete for one rate limit, so each goes on
 /// while another one advances.
 pub(crate) type LastSignatureTime = Arc<Mutex<Option<Instant>>>;
 
@@ -57,19 +57,9 @@ impl Client {
         requests: &[BatchRequest],
         annotations: &[Attributes],
     ) -> Result<Vec<Result<Signature, Error>>, Error> {
-        self.sign_and_verify_batch(key, requests, annotations, &LastSignatureTime::default()).await
-    }
-
-    pub(crate) async fn sign_and_verify_batch(
-        &self,
-        key: &str,
-        requests: &[BatchRequest],
-        annotations: &[Attributes],
-        last_signature_time: &LastSignatureTime,
-    ) -> Result<Vec<Result<Signature, Error>>, Error> {
         // Its refusal must not end a batch that is in flight.
         let public_key = self.get_public_key(key).await?;
-        let results = self.complete_batch(key, requests, annotations, last_signature_time).await?;
+        let results = self.complete_batch(key, requests, annotations).await?;
         let messages: Vec<Bytes> = requests.iter().map(|request| request.message.clone()).collect();
         let key = key.to_owned();
         Ok(run_blocking(move || verify_results(&key, &public_key, &messages, results)).await)
@@ -115,8 +105,8 @@ impl Client {
         key: &str,
         requests: &[BatchRequest],
         annotations: &[Attributes],
-        last_signature_time: &LastSignatureTime,
     ) -> Result<Vec<Result<Signature, Error>>, Error> {
+        let last_signature_time = self.last_signature_time.clone().unwrap_or_default();
         let UnverifiedReply { result, attempts } =
             self.send_batch(key, requests, annotations).await;
         let mut history = AttemptHistory::default();

@@ -32,7 +32,7 @@ impl Client {
         request.headers.insert(header::AUTHORIZATION, value.expect("the token is visible ASCII"));
         request.has_short_reply = true;
         let start = Instant::now();
-        let mut exchange = self.send_with_retries(request, extra_time, decode_reply).await;
+        let mut exchange = self.send_with_retries(&mut request, extra_time, decode_reply).await;
         // A token that has ended can get 401 even for a change that it has made.
         if let Err(Error::Refused(problem)) = &exchange.result
             && problem.code == ErrorCode::Unauthenticated

@@ -31,6 +31,7 @@ mod endpoints;
 mod error;
 mod key_exchange;
 mod leaf_budget;
+mod link_window;
 mod login;
 mod message;
 mod ping_timer;
@@ -64,6 +65,7 @@ pub use signing::{Signature, UnverifiedReply};
 pub use tls::create_tls_config;
 pub use upload_window::UploadWindow;
 
+use batch::LastSignatureTime;
 use endpoints::EndpointPool;
 
 /// A handle to one cluster. Clones share connections, endpoint health, the retry budget and public
@@ -77,6 +79,9 @@ pub struct Client {
     timeout: Duration,
     avoided_endpoint: Option<usize>,
     first_endpoint: Option<usize>,
+    preferred_endpoint: Option<usize>,
+    /// Of the calls with which this client's compete for a rate limit.
+    last_signature_time: Option<LastSignatureTime>,
     annotations: Attributes,
     expects_hss_key: bool,
     stall_handler: Option<Arc<dyn Fn() + Send + Sync>>,
@@ -102,6 +107,8 @@ impl Client {
             timeout: Duration::from_millis(config.timeout_ms),
             avoided_endpoint: None,
             first_endpoint: None,
+            preferred_endpoint: None,
+            last_signature_time: None,
             annotations: Attributes::default(),
             expects_hss_key: false,
             stall_handler: None,
@@ -141,11 +148,6 @@ impl Client {
     /// `endpoints[index]`, if there is another.
     pub fn with_avoided_endpoint(&self, index: usize) -> Self {
         Self { avoided_endpoint: (self.pool.get_url_count() > 1).then_some(index), ..self.clone() }
-    }
-
-    /// Returns a client whose calls make their first attempt at the pool's endpoint `index`, if that is ready.
-    fn with_first_endpoint(self, index: usize) -> Self {
-        Self { first_endpoint: Some(index), ..self }
     }
 
     /// Returns a client that calls `handler` whenever one of its calls starts another attempt because

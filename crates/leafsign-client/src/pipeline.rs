@@ -12,7 +12,8 @@ use tokio::task::JoinSet;
 
 use crate::batch::LastSignatureTime;
 use crate::leaf_budget::{LeafBudget, fetch_usable_leaf_count};
-use crate::{BatchRequest, Client, Error, Signature, UploadWindow};
+use crate::link_window::{LinkWindow, Transfer};
+use crate::{BatchRequest, Client, Error, Signature};
 
 /// A full batch would delay the first results, and leave too few batches to spread over the signers.
 const MAX_GROUP_COUNT: usize = MAX_BATCH_COUNT / 4;
@@ -25,8 +26,9 @@ const MIN_ENDPOINT_COUNT: usize = 2 * MAX_GROUP_COUNT;
 /// team's default share of a signer's queue and memory: a refused request delays all later results.
 const ENDPOINT_DELAY: Duration = Duration::from_millis(400);
 const MAX_ENDPOINT_COUNT: usize = 10_000;
-/// The message bytes that this client's link may hold before it has shown its rate.
-const MIN_RUNNING_LEN: u64 = 2 << 20;
+/// What a signature counts in the link's window. The window measures the link in the same unit, so a
+/// longer signature only makes each group slower.
+const REPLY_LEN_PER_REQUEST: usize = 1 << 10;
 /// The requests without a taken result are at most this many plus the taken ones, so a caller who
 /// stops early has spent few leaves.
 const MIN_PENDING_COUNT: usize = 4_000;
@@ -66,7 +68,7 @@ pub struct BatchPipeline {
     endpoint_windows: HashMap<usize, DelayWindow>,
     /// Time 0 of those windows.
     created_at: Instant,
-    link_window: UploadWindow,
+    link_window: LinkWindow,
     last_signature_time: LastSignatureTime,
 }
 
@@ -82,13 +84,14 @@ struct FinishedGroup {
     group_index: usize,
     endpoint_index: usize,
     permit: Permit,
-    len: usize,
+    transfer: Transfer,
     request_ids: Vec<String>,
     results: GroupResults,
 }
 
 impl BatchPipeline {
-    /// The calls start at the `endpoint_indexes` of the client file, and fail over to any endpoint.
+    /// The calls start at the `endpoint_indexes` of the client file, and fail over to any endpoint. They
+    /// prefer the region of the first of those indexes for that.
     pub fn new(key: impl Into<String>, endpoint_indexes: impl IntoIterator<Item = usize>) -> Self {
         let url_indexes = Vec::from_iter(endpoint_indexes);
         assert!(!url_indexes.is_empty(), "endpoint_indexes is empty");
@@ -108,7 +111,7 @@ impl BatchPipeline {
             url_indexes,
             endpoint_windows: HashMap::new(),
             created_at: Instant::now(),
-            link_window: UploadWindow::new(MIN_RUNNING_LEN),
+            link_window: LinkWindow::default(),
             last_signature_time: LastSignatureTime::default(),
         }
     }
@@ -116,6 +119,11 @@ impl BatchPipeline {
     /// Runs groups concurrently without reading the key's status, for a caller whose leaves cannot run out.
     pub fn assume_unlimited_leaves(self) -> Self {
         Self { budget: LeafBudget::create_unlimited(), ..self }
+    }
+
+    /// Fills every endpoint's window at once, for a caller whose link is faster than all signers.
+    pub fn assume_unlimited_link(self) -> Self {
+        Self { link_window: LinkWindow::create_unlimited(), ..self }
     }
 
     /// Returns whether the caller should take results before it pushes another request.
@@ -164,7 +172,7 @@ impl BatchPipeline {
             }
             finished = self.running_groups.join_next() => finished?,
         };
-        let FinishedGroup { group_index, endpoint_index, permit, len, request_ids, results } =
+        let FinishedGroup { group_index, endpoint_index, permit, transfer, request_ids, results } =
             finished.expect("signing neither panics nor is aborted");
         self.running_count -= results.len() as u64;
         for request_id in request_ids {
@@ -180,7 +188,7 @@ impl BatchPipeline {
             true => window.complete(now - self.created_at, permit),
             false => window.cancel(permit),
         }
-        self.link_window.finish(now, len as u64, is_successful);
+        self.link_window.finish_transfer(now, transfer, is_successful);
         self.results[group_index - self.first_group_index] = Some(results);
         self.start_groups();
 
@@ -198,8 +206,9 @@ impl BatchPipeline {
         let now = Instant::now();
         while self.admit_next_group(now) {
             let (group, client) = self.queued_groups.front().expect("it was admitted");
-            let (count, len) = (group.requests.len(), group.len);
-            if !self.link_window.try_start(now, len as u64) {
+            let count = group.requests.len();
+            let transfer_len = (group.len + count * REPLY_LEN_PER_REQUEST) as u64;
+            if !self.link_window.has_capacity(now, transfer_len) {
                 return;
             }
             let list_endpoints =
@@ -213,11 +222,17 @@ impl BatchPipeline {
             let Some((endpoint_index, permit)) =
                 self.url_indexes.iter().flat_map(list_endpoints).find_map(try_start)
             else {
-                return self.link_window.finish(now, len as u64, false);
+                return;
             };
+            let transfer = self.link_window.start_transfer(now, transfer_len);
             let (group, client) = self.queued_groups.pop_front().expect("it has a front");
-            let client = client.with_first_endpoint(endpoint_index);
-            let (key, last_signature_time) = (self.key.clone(), self.last_signature_time.clone());
+            let client = Client {
+                first_endpoint: Some(endpoint_index),
+                preferred_endpoint: Some(self.url_indexes[0]),
+                last_signature_time: Some(self.last_signature_time.clone()),
+                ..client
+            };
+            let key = self.key.clone();
             let group_index = self.first_group_index + self.results.len();
             self.results.push_back(None);
             self.running_count += count as u64;
@@ -231,8 +246,15 @@ impl BatchPipeline {
                 request_ids.push(request_id.clone());
             }
             self.running_groups.spawn(async move {
-                let results = group.sign(client, &key, &last_signature_time).await;
-                FinishedGroup { group_index, endpoint_index, permit, len, request_ids, results }
+                let results = group.sign(client, &key).await;
+                FinishedGroup {
+                    group_index,
+                    endpoint_index,
+                    permit,
+                    transfer,
+                    request_ids,
+                    results,
+                }
             });
         }
     }
@@ -279,12 +301,7 @@ impl Group {
         })
     }
 
-    async fn sign(
-        self,
-        client: Client,
-        key: &str,
-        last_signature_time: &LastSignatureTime,
-    ) -> GroupResults {
+    async fn sign(self, client: Client, key: &str) -> GroupResults {
         if let [BatchRequest { request_id, message }] = &self.requests[..]
             && self.len > MAX_GROUP_LEN
         {
@@ -295,12 +312,7 @@ impl Group {
             };
             return vec![sign_message.await];
         }
-        let reply = client.sign_and_verify_batch(
-            key,
-            &self.requests,
-            &self.annotations,
-            last_signature_time,
-        );
+        let reply = client.sign_annotated_batch(key, &self.requests, &self.annotations);
         reply.await.unwrap_or_else(|error| vec![Err(error); self.requests.len()])
     }
 }

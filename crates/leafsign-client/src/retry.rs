@@ -83,6 +83,12 @@ impl Attempt {
 }
 
 impl<T> Exchange<T> {
+    /// Continues the call with `later`, whose result replaces this one.
+    pub fn append(&mut self, later: Self) {
+        self.result = later.result;
+        self.attempts.extend(later.attempts);
+    }
+
     /// Returns whether an attempt of a failed call may have taken effect.
     pub fn has_ambiguous_attempt(&self) -> bool {
         self.attempts.iter().any(Attempt::may_have_taken_effect)
@@ -94,7 +100,7 @@ impl Client {
     /// what one attempt may need beyond a small request.
     pub(crate) async fn send_with_retries<T>(
         &self,
-        mut request: Request,
+        request: &mut Request,
         extra_time: Duration,
         decode_reply: ReplyDecoder<T>,
     ) -> Exchange<T> {
@@ -108,6 +114,7 @@ impl Client {
             max_processing_time: request.max_processing_time,
             avoided_endpoint: self.avoided_endpoint,
             first_endpoint: self.first_endpoint,
+            preferred_endpoint: self.preferred_endpoint,
         };
         let mut call = RunningCall::new(pool, options, decode_reply);
         let mut replies = FuturesUnordered::new();
@@ -129,7 +136,7 @@ impl Client {
                         let attempt_index = call.add_attempt(endpoint_index);
                         let progress = call.progresses[attempt_index].clone();
                         let connection = &pool.endpoints[endpoint_index].connection;
-                        let reply = connection.send_request(&request, progress);
+                        let reply = connection.send_request(request, progress);
                         replies.push(reply.map(move |result| (attempt_index, result)));
                         continue;
                     }

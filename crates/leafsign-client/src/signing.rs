@@ -6,14 +6,15 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
 use http::{HeaderName, HeaderValue, Method, header};
-use leafsign_protocol::KeyLeafIndex;
 use leafsign_protocol::http::{
     ANNOTATIONS_HEADER, ANY_HSS_KEY, INCLUDE_PUBLIC_KEY_HEADER, PUBLIC_KEY_HEADER, SignatureBody,
     format_public_key_header,
 };
 use leafsign_protocol::request_id::check_id_text;
+use leafsign_protocol::{ErrorCode, KeyLeafIndex};
 
 use crate::attempt_history::AttemptHistory;
+use crate::batch::BATCH_RETRY_DELAY;
 use crate::connection::Request;
 use crate::encoding::{create_json_header, format_path};
 use crate::message::run_blocking;
@@ -65,6 +66,9 @@ impl Client {
             self.send_upload(key, request, Duration::ZERO, decode_json).await;
         let mut body: SignatureBody = result
             .map_err(|error| AttemptHistory::from_attempts(&attempts).check_refusal(error))?;
+        if let Some(last_signature_time) = &self.last_signature_time {
+            *last_signature_time.lock() = Some(tokio::time::Instant::now());
+        }
         if let Some(public_key) = body.public_key.take().and_then(|text| hex::decode(text).ok()) {
             self.public_keys.lock().entry(key.into()).or_insert(public_key.into());
         }
@@ -105,9 +109,9 @@ impl Client {
         if let Some(public_key) = self.public_keys.lock().get(key) {
             return Ok(public_key.clone());
         }
-        let request = Request::new(Method::GET, format_path("key", key, "/public-key")?);
+        let mut request = Request::new(Method::GET, format_path("key", key, "/public-key")?);
         let public_key =
-            self.send_with_retries(request, Duration::ZERO, decode_binary).await.result?;
+            self.send_with_retries(&mut request, Duration::ZERO, decode_binary).await.result?;
         Ok(self.public_keys.lock().entry(key.into()).or_insert(public_key).clone())
     }
 
@@ -140,7 +144,19 @@ impl Client {
         let upload_seconds =
             buffered_len as f64 / MIN_UPLOAD_RATE + (len - buffered_len) as f64 / MIN_HASH_RATE;
         let extra_time = extra_time + Duration::from_secs_f64(upload_seconds);
-        self.send_with_retries(request, extra_time, decode_reply).await
+        let mut exchange = self.send_with_retries(&mut request, extra_time, decode_reply).await;
+        while self.is_outcompeted(&exchange.result) {
+            tokio::time::sleep(BATCH_RETRY_DELAY).await;
+            exchange.append(self.send_with_retries(&mut request, extra_time, decode_reply).await);
+        }
+        exchange
+    }
+
+    /// Returns whether `result` is a timeout under a rate limit that still admits competing calls.
+    fn is_outcompeted<T>(&self, result: &Result<T, Error>) -> bool {
+        let last_signature_time = || *self.last_signature_time.as_ref()?.lock();
+        result.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::RateLimited))
+            && last_signature_time().is_some_and(|time| time.elapsed() < self.timeout)
     }
 }
 

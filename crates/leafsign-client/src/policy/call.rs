@@ -41,6 +41,8 @@ pub struct CallOptions {
     pub avoided_endpoint: Option<usize>,
     /// The first attempt goes to this endpoint, if it is ready.
     pub first_endpoint: Option<usize>,
+    /// The region of this endpoint ranks before all others.
+    pub preferred_endpoint: Option<usize>,
 }
 
 /// The state of one call. An attempt that times out keeps running beside the next one.
@@ -266,6 +268,7 @@ impl RetryPolicy {
         }
         let selection = Selection {
             started_at: call.started_at,
+            preferred_index: call.options.preferred_endpoint,
             sticky_index: self.selector.get_sticky_index(now).filter(|_| call.is_small()),
             is_excluded: &|index| {
                 (is_first

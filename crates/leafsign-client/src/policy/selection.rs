@@ -49,6 +49,8 @@ struct Placement {
 /// What one call has learned so far.
 pub(super) struct Selection<'a> {
     pub started_at: Duration,
+    /// Its region ranks before all others.
+    pub preferred_index: Option<usize>,
     /// It is preferred to less loaded endpoints that are otherwise its equals.
     pub sticky_index: Option<usize>,
     pub is_excluded: &'a dyn Fn(usize) -> bool,
@@ -117,8 +119,9 @@ impl Selector {
     /// it avoids their regions, and prefers endpoints that have replied since the call started.
     /// Refusals keep a call in its region: they usually mean that the whole cluster is overloaded.
     pub fn select_endpoint(&self, healths: &[Health], selection: &Selection<'_>) -> Option<usize> {
-        let Selection { started_at, sticky_index, is_excluded, is_tried, failed_indexes } =
+        let Selection { started_at, sticky_index, is_excluded, is_tried, failed_indexes, .. } =
             *selection;
+        let preferred_rank = selection.preferred_index.map(|index| self.endpoints[index].rank);
         let total_count: u32 = healths.iter().map(|health| health.in_flight_count).sum();
         let indexes = (0..healths.len()).filter(|&index| healths[index].status != Status::Removed);
         indexes.filter(|&index| !is_excluded(index)).min_by_key(|&index| {
@@ -136,7 +139,7 @@ impl Selector {
                 is_tried(index),
                 exceeds_share,
                 (failed_indexes.len() >= 2).then(|| (is_unconfirmed, is_in_failed_region())),
-                rank,
+                (preferred_rank != Some(rank), rank),
                 is_unconfirmed,
                 sticky_index != Some(index),
                 health.in_flight_count,

@@ -157,7 +157,7 @@ async fn pipeline_fills_a_window_at_each_address() {
     let client = signers.create_client().with_public_key("key", bytes::Bytes::new());
     while client.probe_endpoints().await < 3 {}
     let (mut pipeline, mut request_count) =
-        (BatchPipeline::new("key", [0]).assume_unlimited_leaves(), 0);
+        (BatchPipeline::new("key", [0]).assume_unlimited_leaves().assume_unlimited_link(), 0);
     while !pipeline.is_full() {
         let request = BatchRequest { request_id: None, message: vec![0].into() };
         pipeline.push(&client, request, Default::default());

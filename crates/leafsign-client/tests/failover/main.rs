@@ -4,10 +4,10 @@ mod addresses;
 mod changed_files;
 mod changes;
 mod gateways;
-mod known_issues;
 mod load_balancers;
 mod mock;
 mod overload;
+mod pipeline;
 mod silence;
 mod unanswered_attempts;
 

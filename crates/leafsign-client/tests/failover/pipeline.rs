@@ -1,9 +1,9 @@
-//! Known issues of the batch pipeline.
+//! The batch pipeline on a slow link, under a rate limit, and with a selected region.
 
 use std::time::{Duration, Instant};
 
 use http::Method;
-use leafsign_client::{BatchPipeline, BatchRequest, Client, GroupResults};
+use leafsign_client::{BatchPipeline, BatchRequest, Client, Error, GroupResults};
 use leafsign_protocol::http::Problem;
 use leafsign_protocol::{Attributes, ErrorCode};
 use serde_json::{Value, json};
@@ -34,8 +34,7 @@ async fn collect_results(mut pipeline: BatchPipeline, client: &Client) -> GroupR
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: too many calls start on a link of unknown rate")]
-async fn known_issue_starts_only_the_calls_that_a_slow_link_can_carry() {
+async fn starts_only_the_calls_that_a_slow_link_can_carry() {
     /// 1 Mbit/s gives this many replies the signers' minimum rate of 16 KiB/s.
     const MAX_CALL_COUNT: usize = 7;
     const SIGNER_COUNT: usize = 12;
@@ -50,13 +49,12 @@ async fn known_issue_starts_only_the_calls_that_a_slow_link_can_carry() {
     // One more group may be queued.
     assert!(
         request_count <= (MAX_CALL_COUNT + 1) * GROUP_REQUEST_COUNT,
-        "known issue: too many calls start on a link of unknown rate: {request_count} requests"
+        "too many calls start on a link of unknown rate: {request_count} requests"
     );
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the long message has timed out")]
-async fn known_issue_retries_a_long_message_while_the_rate_limit_admits_others() {
+async fn retries_a_long_message_while_the_rate_limit_admits_others() {
     const SHORT_MESSAGE_COUNT: usize = 8;
     // The limit admits one short message per call, and the long one only after `timeout_ms`.
     let admitted_at = Instant::now() + Duration::from_secs(6);
@@ -83,12 +81,11 @@ async fn known_issue_retries_a_long_message_while_the_rate_limit_admits_others()
     let results = collect_results(pipeline, &client).await;
     let codes = Vec::from_iter(results.iter().map(|it| it.as_ref().unwrap_err().get_code()));
     assert_eq!(codes[1..], [None; SHORT_MESSAGE_COUNT]);
-    assert_eq!(codes[0], None, "known issue: the long message has timed out");
+    assert_eq!(codes[0], None, "the long message has timed out");
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a call has left the selected region")]
-async fn known_issue_fails_over_within_the_selected_region() {
+async fn fails_over_within_the_selected_region() {
     let mut mocks =
         MockSigners::start(3, |request| match (request.signer_index, &request.method) {
             (2, _) => Action::ResetStream,
@@ -104,6 +101,24 @@ async fn known_issue_fails_over_within_the_selected_region() {
     assert_eq!(collect_results(pipeline, &client).await.len(), 4 * GROUP_REQUEST_COUNT);
     assert!(
         mocks.get_posts().iter().all(|post| post.signer_index != 0),
-        "known issue: a call has left the selected region"
+        "a call has left the selected region"
     );
+}
+
+#[tokio::test]
+async fn gives_up_on_a_long_message_once_the_rate_limit_admits_nothing() {
+    let mut mocks = MockSigners::start(1, |request| match request.path.ends_with("/sign") {
+        true => Action::Refuse(ErrorCode::RateLimited),
+        false => reply_with_json(
+            json!({ "results": [{ "signature": "", "leaf_index": 0, "replayed": false }] }),
+        ),
+    })
+    .await;
+    mocks.config.timeout_ms = 2000;
+    let (client, mut pipeline) =
+        (create_pinned_client(&mocks), BatchPipeline::new("key", [0]).assume_unlimited_leaves());
+    push_message(&mut pipeline, &client, 10);
+    push_message(&mut pipeline, &client, 600_000);
+    let results = collect_results(pipeline, &client).await;
+    assert!(matches!(results[1], Err(Error::Unavailable { .. })), "{results:?}");
 }
