@@ -10,7 +10,7 @@ inputs:
       this action is compiled, which needs Rust.
     required: false
   team:
-    description: The team to log in as, if the rules of several teams match.
+    description: The team to log in as, if the rules of several teams match. By default, the job's LEAFSIGN_TEAM.
     required: false
 runs:
   using: composite
@@ -33,8 +33,13 @@ runs:
       shell: bash
       env:
         CONFIG: ${{ inputs.config }}
-        LEAFSIGN_TEAM: ${{ inputs.team }}
+        TEAM: ${{ inputs.team }}
       run: |
+        # Later steps need the team too, to log in again once this login has expired.
+        if [ -n "$TEAM" ]; then
+          export LEAFSIGN_TEAM=$TEAM
+          printf 'LEAFSIGN_TEAM=%s\n' "$TEAM" >>"$GITHUB_ENV"
+        fi
         config=$(python3 -c 'import os, sys; print(os.path.abspath(sys.argv[1]))' "$CONFIG")
         token=$(leafsign --config "$config" login)
         echo "::add-mask::$token"

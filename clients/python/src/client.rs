@@ -81,6 +81,10 @@ impl Client {
     #[new]
     fn new(path: PathBuf, token: Option<String>) -> PyResult<Self> {
         let mut config = ClientConfig::load(path).map_err(convert_error)?;
+        // A forked child reads the file again, perhaps in another working directory.
+        if !config.ca_file.as_os_str().is_empty() {
+            config.ca_file = std::path::absolute(&config.ca_file)?;
+        }
         config.token = token.unwrap_or(config.token);
         Ok(Self { session: Mutex::new(Session::new(config)?.into()), keys: Mutex::default() })
     }
@@ -113,7 +117,9 @@ impl Client {
         arguments: SignArguments,
         requests: Py<PyIterator>,
     ) -> PyResult<SignatureStream> {
-        Ok(SignatureStream::new(self.create_signer(py, arguments)?, requests))
+        let signer = self.create_signer(py, arguments)?;
+        let client = signer.session.wait_for(py, signer.get_client())?;
+        Ok(SignatureStream::new(signer, client, requests))
     }
 
     fn get_public_key(&self, py: Python<'_>, key: &str, format: Option<&str>) -> PyResult<Vec<u8>> {

@@ -1,7 +1,7 @@
 //! The native side of `Client.sign_stream`.
 
 use leafsign_cli::formats::derive_message;
-use leafsign_client::{BatchPipeline, BatchRequest, Message};
+use leafsign_client::{BatchPipeline, BatchRequest, Client, Message};
 use leafsign_protocol::Attributes;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
@@ -14,6 +14,7 @@ use crate::errors::convert_error;
 #[pyclass]
 pub struct SignatureStream {
     signer: KeySigner,
+    client: Client,
     /// `None` after its end or its first error.
     requests: Option<Py<PyIterator>>,
     /// The error of `requests`, which follows the signatures of the earlier messages.
@@ -22,15 +23,15 @@ pub struct SignatureStream {
 }
 
 impl SignatureStream {
-    pub fn new(signer: KeySigner, requests: Py<PyIterator>) -> Self {
+    pub fn new(signer: KeySigner, client: Client, requests: Py<PyIterator>) -> Self {
         let pipeline =
             BatchPipeline::new(&signer.key, 0..signer.session.get_config().endpoints.len());
-        Self { signer, requests: Some(requests), input_error: None, pipeline }
+        Self { signer, client, requests: Some(requests), input_error: None, pipeline }
     }
 
     fn fill_pipeline(&mut self, py: Python<'_>) -> PyResult<()> {
         let session = self.signer.session.clone();
-        let client = session.wait_for(py, self.signer.get_client())?;
+        let client = self.client.clone();
         while self.requests.is_some() && !self.pipeline.is_full() {
             let request = self.read_request(py);
             // The iterator above may use another client, so the runtime is entered only afterwards.

@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
+import pytest
 from ruamel.yaml import YAML
 
 CLIENTS = Path(os.environ["LEAFSIGN_SOURCE"]) / "clients"
@@ -22,8 +23,22 @@ def create_job_variables() -> dict[str, str]:
     return variables | {"PATH": os.pathsep.join(directories), "LEAFSIGN_ID_TOKEN": Path("id-token").read_text()}
 
 
+def get_step_variables(step: Any, inputs: dict[str, str]) -> dict[str, str]:
+    return {name: inputs[value.split()[1].removeprefix("inputs.")] for name, value in step["env"].items()}
+
+
 def run_step(script: str, variables: dict[str, str], directory: Path) -> str:
     return subprocess.check_output(["bash", "-eo", "pipefail", "-c", script], env=variables, cwd=directory, text=True)
+
+
+def test_github_action_asks_for_the_team_of_its_input_or_of_the_job(tmp_path: Path) -> None:
+    step, variable_file = read_yaml(CLIENTS / "github-action/action.yml")["runs"]["steps"][1], tmp_path / "variables"
+    variables = create_job_variables() | {"PATH": os.environ["PATH"], "GITHUB_ENV": str(variable_file)}
+    variables["LEAFSIGN_TEAM"] = "absent"
+    with pytest.raises(subprocess.CalledProcessError):
+        run_step(step["run"], variables | get_step_variables(step, {"config": "job.toml", "team": ""}), Path.cwd())
+    run_step(step["run"], variables | get_step_variables(step, {"config": "job.toml", "team": "boot"}), Path.cwd())
+    assert "LEAFSIGN_TEAM=boot" in variable_file.read_text().splitlines()
 
 
 def test_github_action_installs_and_logs_in(tmp_path: Path) -> None:
@@ -32,8 +47,7 @@ def test_github_action_installs_and_logs_in(tmp_path: Path) -> None:
     variables = create_job_variables() | {"RUNNER_TEMP": str(tmp_path), "RUNNER_OS": "Linux"}
     variables |= {"GITHUB_PATH": str(path_file), "GITHUB_ENV": str(variable_file)}
     for step in read_yaml(CLIENTS / "github-action/action.yml")["runs"]["steps"]:
-        step_variables = {name: inputs[value.split()[1].removeprefix("inputs.")] for name, value in step["env"].items()}
-        output = run_step(step["run"], variables | step_variables, Path.cwd())
+        output = run_step(step["run"], variables | get_step_variables(step, inputs), Path.cwd())
         variables["PATH"] = path_file.read_text().strip() + os.pathsep + variables["PATH"]
     variables |= dict(line.split("=", 1) for line in variable_file.read_text().splitlines())
     assert output == f"::add-mask::{variables['LEAFSIGN_TOKEN']}\n"

@@ -2,14 +2,18 @@
 
 import hashlib
 import itertools
+import json
 import multiprocessing
 import os
+import shutil
 import signal
 import socket
 import subprocess
+import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import pyhsslms
@@ -172,6 +176,50 @@ def test_logs_in_once_with_the_id_token_of_the_job(monkeypatch: pytest.MonkeyPat
         run_json("audit", "search", "--digest", hashlib.sha256(b"job").hexdigest())["records"][0]["binding"]["team"]
         == "boot"
     )
+
+
+def test_signal_handler_signs_during_a_login(monkeypatch: pytest.MonkeyPatch) -> None:
+    handler_started, signatures = threading.Event(), []
+    reply = json.dumps({"value": Path("id-token").read_text()}).encode()
+
+    class IdTokenService(BaseHTTPRequestHandler):
+        """Interrupts the login, and answers once the signal handler runs."""
+
+        def do_GET(self) -> None:
+            if not handler_started.is_set():
+                os.kill(os.getpid(), signal.SIGUSR1)
+                handler_started.wait()
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(reply)
+
+    def handle_signal(*_: object) -> None:
+        handler_started.set()
+        signatures.append(client.sign("key", b"report"))
+
+    client = Client.from_config("job.toml")
+    signal.signal(signal.SIGUSR1, handle_signal)
+    with HTTPServer(("127.0.0.1", 0), IdTokenService) as server:
+        monkeypatch.setenv("ACTIONS_ID_TOKEN_REQUEST_URL", f"http://127.0.0.1:{server.server_port}")
+        monkeypatch.setenv("ACTIONS_ID_TOKEN_REQUEST_TOKEN", "runner")
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        assert [client.sign("key", b"report")] == signatures
+        server.shutdown()
+
+
+def test_signs_after_a_change_of_the_working_directory(key: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    config = tomllib.loads(write_config(tmp_path, ["SIGNER"], 20_000).read_text())
+    shutil.copy(config["ca_file"], tmp_path / "ca.pem")
+    (tmp_path / "client.toml").write_text(f"endpoints = {config['endpoints']}\nca_file = 'ca.pem'")
+    monkeypatch.setenv("LEAFSIGN_ID_TOKEN", Path("id-token").read_text())
+    monkeypatch.chdir(tmp_path)
+    job_client, client = Client.from_config("client.toml"), Client.from_config("client.toml", token=config["token"])
+    monkeypatch.chdir("/")
+    job_client.get_public_key("key")
+    child = multiprocessing.get_context("fork").Process(target=lambda: client.sign(key, b"image"))
+    child.start()
+    child.join()
+    assert child.exitcode == 0
 
 
 def test_command_is_the_client_only_build() -> None:

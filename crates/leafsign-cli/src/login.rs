@@ -1,9 +1,10 @@
 //! Logs in with the OIDC ID token that a CI job offers.
 
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use leafsign_client::{Client, ClientConfig};
+use futures_util::future::BoxFuture;
+use leafsign_client::{Client, ClientConfig, Error, JobIdentity};
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::http::NewToken;
 use leafsign_protocol::login::DEFAULT_AUDIENCE;
@@ -11,7 +12,6 @@ use leafsign_resolver::hedge_request;
 use leafsign_trust::{Verification, create_config_builder, load_system_certificates};
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Response, Url};
-use tokio::sync::Mutex;
 
 /// GitLab CI sets it if the job's `id_tokens` names it.
 const ID_TOKEN_VARIABLE: &str = "LEAFSIGN_ID_TOKEN";
@@ -19,8 +19,9 @@ const TEAM_VARIABLE: &str = "LEAFSIGN_TEAM";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// Doubles with each retry.
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// So that a clock that is ahead of the cluster's causes no login per call.
-const MIN_LOGIN_INTERVAL: Duration = Duration::from_secs(10);
+const NO_TOKEN_ADVICE: &str = "no token: set `token` in the client file, or LEAFSIGN_TOKEN. To log in with \
+    OIDC, a job of GitHub Actions needs the permission `id-token: write`, and any other needs \
+    LEAFSIGN_ID_TOKEN. A person runs `leafsign login --device`";
 
 /// Selects among the login rules that an ID token matches.
 #[derive(Default)]
@@ -33,36 +34,60 @@ pub struct LoginChoice {
 /// Supplies a client with a valid token for as long as a job runs.
 pub struct ClientSource {
     config: ClientConfig,
-    /// With the time of the next login, if it has logged in.
-    client: Mutex<Option<(Client, Option<Instant>)>>,
+    client: Client,
+}
+
+/// The ID token and the team that the CI service passes in the job's variables.
+struct EnvironmentIdentity {
+    audience: String,
+    timeout: Duration,
 }
 
 impl ClientSource {
-    pub fn new(config: ClientConfig) -> Result<Self, leafsign_client::Error> {
-        let has_token = !config.token.trim().is_empty();
-        let client = has_token.then(|| Client::new(config.clone())).transpose()?;
-        Ok(Self { config, client: client.map(|client| (client, None)).into() })
+    pub fn new(config: ClientConfig) -> Result<Self, Error> {
+        let client = Client::with_job_identity(config.clone(), EnvironmentIdentity::new(&config))?;
+        Ok(Self { config, client })
     }
 
     pub fn get_config(&self) -> &ClientConfig {
         &self.config
     }
 
-    /// Without a token in the configuration, logs in first, and again before that login expires.
+    /// Without a token in the configuration, logs in first. The client renews a job's login by itself.
     pub async fn get_client(&self) -> anyhow::Result<Client> {
-        let mut state = self.client.lock().await;
-        if let Some((client, login_time)) = &*state
-            && login_time.is_none_or(|time| Instant::now() < time)
-        {
-            return Ok(client.clone());
+        match self.client.ensure_login().await {
+            Ok(()) => Ok(self.client.clone()),
+            Err(error @ Error::Config(_)) => Err(error.into()),
+            Err(error) => Err(error).context("cannot log in"),
         }
-        let (client, token) = log_in(self.config.clone(), LoginChoice::default()).await?;
-        let login_time = token.expires_at_ms.map(|time_ms| {
-            let expiry = UNIX_EPOCH + Duration::from_millis(time_ms);
-            let lifetime = expiry.duration_since(SystemTime::now()).unwrap_or_default();
-            Instant::now() + lifetime.mul_f64(0.95).max(MIN_LOGIN_INTERVAL)
-        });
-        Ok(state.insert((client, login_time)).0.clone())
+    }
+}
+
+impl EnvironmentIdentity {
+    fn new(config: &ClientConfig) -> Self {
+        let audience = config.oidc_audience.as_deref().unwrap_or(DEFAULT_AUDIENCE).into();
+        Self { audience, timeout: Duration::from_millis(config.timeout_ms) }
+    }
+}
+
+impl JobIdentity for EnvironmentIdentity {
+    fn find_team(&self) -> Option<String> {
+        get_variable(TEAM_VARIABLE)
+    }
+
+    fn fetch_id_token(&self) -> BoxFuture<'static, Result<String, Error>> {
+        if let Some(id_token) = get_variable(ID_TOKEN_VARIABLE) {
+            return Box::pin(std::future::ready(Ok(id_token)));
+        }
+        let variables = get_variable("ACTIONS_ID_TOKEN_REQUEST_URL")
+            .zip(get_variable("ACTIONS_ID_TOKEN_REQUEST_TOKEN"));
+        let (audience, timeout) = (self.audience.clone(), self.timeout);
+        Box::pin(async move {
+            let (url, request_token) = variables.ok_or(Error::Config(NO_TOKEN_ADVICE.into()))?;
+            fetch_github_token(&url, &request_token, &audience, timeout).await.map_err(|error| {
+                Error::Config(format!("cannot get an ID token from GitHub Actions: {error:#}"))
+            })
+        })
     }
 }
 
@@ -71,9 +96,15 @@ pub async fn log_in(
     config: ClientConfig,
     choice: LoginChoice,
 ) -> anyhow::Result<(Client, NewToken)> {
-    let audience = config.oidc_audience.as_deref().unwrap_or(DEFAULT_AUDIENCE);
-    let id_token = get_id_token(audience, Duration::from_millis(config.timeout_ms)).await?;
-    exchange_id_token(&Client::new(ClientConfig { token: id_token, ..config })?, choice).await
+    let identity = EnvironmentIdentity::new(&config);
+    let client = Client::new(ClientConfig { token: identity.fetch_id_token().await?, ..config })?;
+    // A renewal could get another role.
+    if choice.role.is_some() {
+        return exchange_id_token(&client, choice).await;
+    }
+    let team = choice.team.or_else(|| identity.find_team());
+    let token = client.log_in_as_job(team.as_deref()).await.context("cannot log in")?;
+    Ok((client.with_token(&token.token)?, token))
 }
 
 /// Like [`log_in`], for a `client` whose token is the ID token.
@@ -85,22 +116,6 @@ pub async fn exchange_id_token(
     let token =
         client.log_in_with_role(team.as_deref(), choice.role).await.context("cannot log in")?;
     Ok((client.with_token(&token.token)?, token))
-}
-
-async fn get_id_token(audience: &str, timeout: Duration) -> anyhow::Result<String> {
-    if let Some(id_token) = get_variable(ID_TOKEN_VARIABLE) {
-        return Ok(id_token);
-    }
-    let variables = get_variable("ACTIONS_ID_TOKEN_REQUEST_URL")
-        .zip(get_variable("ACTIONS_ID_TOKEN_REQUEST_TOKEN"));
-    let (url, request_token) = variables.context(
-        "no token: set `token` in the client file, or LEAFSIGN_TOKEN. To log in with OIDC, a job of GitHub \
-         Actions needs the permission `id-token: write`, and any other needs LEAFSIGN_ID_TOKEN. A person \
-         runs `leafsign login --device`",
-    )?;
-    fetch_github_token(&url, &request_token, audience, timeout)
-        .await
-        .context("cannot get an ID token from GitHub Actions")
 }
 
 /// Retries for `timeout` after any error but a refusal of the request.

@@ -10,7 +10,6 @@ use leafsign_protocol::admin::approvals::{
     ApprovalSpec, ApprovalState, MAX_APPROVAL_MESSAGE_COUNT, MAX_MESSAGE_NAME_LEN, MessageSpec,
 };
 
-use crate::login::ClientSource;
 use crate::sign_jobs::{FileJob, FileResult};
 
 const FIRST_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -65,11 +64,11 @@ pub async fn request_approvals(
 }
 
 /// Returns once approval `id` is approved. It outlasts an outage, and the expiry of a job's login.
-pub async fn wait_for_approval(source: &ClientSource, id: &str) -> anyhow::Result<()> {
+pub async fn wait_for_approval(client: &Client, id: &str) -> anyhow::Result<()> {
     eprintln!("waiting for approval {id}; approvers run `leafsign approval approve {id}`");
     let mut interval = FIRST_POLL_INTERVAL;
     loop {
-        match source.get_client().await?.get_approval(id).await {
+        match client.get_approval(id).await {
             Ok(approval) => match approval.state {
                 ApprovalState::Pending => {}
                 // Another job has signed the same messages, so this one gets replays.

@@ -169,7 +169,8 @@ impl Client {
         label: Option<String>,
     ) -> Result<NewToken, Error> {
         let path = format_path("team", team, "/tokens")?;
-        let purpose = (self.token_hash, "token", team, role, expires_in_seconds);
+        let purpose =
+            (self.credentials.get_present_token().hash, "token", team, role, expires_in_seconds);
         let secret = derive_secret(&rand::random(), &purpose);
         let token = format_token(&secret);
         let id = TokenHash::from_token(&token).to_token_id();
@@ -203,7 +204,7 @@ impl Client {
         let id = id.to_ascii_lowercase();
         let request =
             Request::new(Method::DELETE, format_path("team", team, &format!("/tokens/{id}"))?);
-        let is_own_token = id == self.token_hash.to_token_id();
+        let is_own_token = id == self.get_token_id();
         self.send_identified(request, ADMIN_TIME, decode_no_content).await?.result?;
         match self.list_tokens(team).await {
             Err(error) if is_own_token && error.get_code() == Some(ErrorCode::Unauthenticated) => {

@@ -113,6 +113,8 @@ impl Client {
         history.add_call(&attempts, result.is_ok());
         let mut results = result.map_err(|error| history.check_refusal(error))?;
         let mut histories = vec![history; results.len()];
+        // A login can expire within a batch. A call that fails as a whole has tried to renew it.
+        let mut can_renew_login = self.credentials.is_renewable();
         let replied_at = Instant::now();
         if results.iter().any(Result::is_ok) {
             *last_signature_time.lock() = Some(replied_at);
@@ -120,8 +122,8 @@ impl Client {
         loop {
             let progress_at =
                 last_signature_time.lock().map_or(replied_at, |time| time.max(replied_at));
-            let indexes: Vec<usize> =
-                (0..results.len()).filter(|&index| is_retryable(&results[index])).collect();
+            let is_repeated = |index: &usize| is_retryable(&results[*index], can_renew_login);
+            let indexes: Vec<usize> = (0..results.len()).filter(is_repeated).collect();
             if indexes.is_empty() || progress_at.elapsed() + BATCH_RETRY_DELAY > self.timeout {
                 let check_result = |(result, history): (Result<_, _>, AttemptHistory)| {
                     result.map_err(|error| history.check_refusal(error))
@@ -138,6 +140,7 @@ impl Client {
                 histories[index].add_result(&results[index]);
                 histories[index].add_call(&reply.attempts, reply.result.is_ok());
             }
+            can_renew_login &= reply.result.is_ok();
             let retry_results =
                 reply.result.unwrap_or_else(|error| vec![Err(error); retries.len()]);
             for (index, result) in indexes.into_iter().zip(retry_results) {
@@ -216,7 +219,9 @@ fn verify_results(
     results
 }
 
-fn is_retryable(result: &Result<Signature, Error>) -> bool {
-    use leafsign_protocol::ErrorCode::{LedgerSealed, RateLimited, Unavailable};
-    matches!(result, Err(Error::Refused(problem)) if matches!(problem.code, RateLimited | Unavailable | LedgerSealed))
+fn is_retryable(result: &Result<Signature, Error>, can_renew_login: bool) -> bool {
+    use leafsign_protocol::ErrorCode::{LedgerSealed, RateLimited, Unauthenticated, Unavailable};
+    let Err(Error::Refused(problem)) = result else { return false };
+    matches!(problem.code, RateLimited | Unavailable | LedgerSealed)
+        || (problem.code == Unauthenticated && can_renew_login)
 }

@@ -25,10 +25,12 @@ mod change;
 mod config;
 mod connection;
 mod cork;
+mod credentials;
 mod dialer;
 mod encoding;
 mod endpoints;
 mod error;
+mod job_token;
 mod key_exchange;
 mod leaf_budget;
 mod link_window;
@@ -48,14 +50,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::HeaderValue;
-use leafsign_protocol::{Attributes, TokenHash};
+use leafsign_protocol::Attributes;
 use parking_lot::Mutex;
 
 pub use admin::own_token::SuccessorToken;
 pub use audit::{AuditPages, EncodedAuditPage};
 pub use batch::BatchRequest;
 pub use config::{ClientConfig, TOKEN_VARIABLE};
+pub use credentials::JobIdentity;
 pub use error::Error;
 pub use leafsign_resolver::Lookup;
 pub use message::{FileVersion, Message, MessageFile};
@@ -66,6 +68,7 @@ pub use tls::create_tls_config;
 pub use upload_window::UploadWindow;
 
 use batch::LastSignatureTime;
+use credentials::{Credentials, Token};
 use endpoints::EndpointPool;
 
 /// A handle to one cluster. Clones share connections, endpoint health, the retry budget and public
@@ -74,8 +77,7 @@ use endpoints::EndpointPool;
 pub struct Client {
     pool: Arc<EndpointPool>,
     public_keys: Arc<Mutex<HashMap<String, bytes::Bytes>>>,
-    authorization: HeaderValue,
-    token_hash: TokenHash,
+    credentials: Credentials,
     timeout: Duration,
     avoided_endpoint: Option<usize>,
     first_endpoint: Option<usize>,
@@ -98,12 +100,11 @@ impl Client {
     /// a service registry for the addresses of the endpoints' host names.
     pub fn with_lookup(config: ClientConfig, look_up: Lookup) -> Result<Self, Error> {
         config.check_fields().map_err(Error::Config)?;
-        let (authorization, token_hash) = parse_token(&config.token)?;
+        let credentials = Credentials::Fixed(Token::parse(&config.token)?);
         Ok(Self {
             pool: EndpointPool::new(&config, &look_up)?,
             public_keys: Arc::default(),
-            authorization,
-            token_hash,
+            credentials,
             timeout: Duration::from_millis(config.timeout_ms),
             avoided_endpoint: None,
             first_endpoint: None,
@@ -117,8 +118,7 @@ impl Client {
 
     /// Returns a client that presents `token` and shares everything else with this one.
     pub fn with_token(&self, token: &str) -> Result<Self, Error> {
-        let (authorization, token_hash) = parse_token(token)?;
-        Ok(Self { authorization, token_hash, ..self.clone() })
+        Ok(Self { credentials: Credentials::Fixed(Token::parse(token)?), ..self.clone() })
     }
 
     /// Returns a client that attaches `annotations` to the audit record of each new signature.
@@ -160,21 +160,4 @@ impl Client {
     pub async fn probe_endpoints(&self) -> usize {
         self.pool.probe_all().await
     }
-}
-
-fn parse_token(token: &str) -> Result<(HeaderValue, TokenHash), Error> {
-    let token = token.trim();
-    if token.is_empty() {
-        return Err(Error::Config(format!(
-            "no token: set `token` in the client file, or {TOKEN_VARIABLE}"
-        )));
-    }
-    if !token.bytes().all(|byte| byte.is_ascii_graphic()) {
-        return Err(Error::Config(
-            "the token contains a space or a character that is not visible ASCII".into(),
-        ));
-    }
-    let header = HeaderValue::try_from(format!("Bearer {token}"))
-        .expect("visible ASCII is a valid header value");
-    Ok((header, TokenHash::from_token(token)))
 }

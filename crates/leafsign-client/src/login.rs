@@ -10,6 +10,7 @@ use leafsign_protocol::{ErrorCode, derive_secret};
 use crate::admin::ADMIN_TIME;
 use crate::connection::Request;
 use crate::encoding::{create_json_request, format_path};
+use crate::job_token::mark_secret;
 use crate::reply_kind::{check_deletion, decode_no_content};
 use crate::{Client, Error};
 
@@ -26,9 +27,28 @@ impl Client {
         team: Option<&str>,
         role: Option<TokenRole>,
     ) -> Result<NewToken, Error> {
-        let purpose = (self.token_hash, "login", team);
-        let secret = Some(hex::encode(derive_secret(&rand::random(), &purpose)));
-        let body = LoginBody { team: team.map(String::from), secret, role };
+        self.send_login(team, role, self.generate_login_secret(team)).await
+    }
+
+    /// Like [`log_in`](Self::log_in), with a token that [`Self::with_job_identity`] replaces when it expires.
+    pub async fn log_in_as_job(&self, team: Option<&str>) -> Result<NewToken, Error> {
+        let started_at_ms = self.fetch_ledger_time_ms().await?;
+        let secret = mark_secret(self.generate_login_secret(team), started_at_ms, team);
+        self.send_login(team, None, secret).await
+    }
+
+    fn generate_login_secret(&self, team: Option<&str>) -> [u8; 32] {
+        derive_secret(&rand::random(), &(self.credentials.get_present_token().hash, "login", team))
+    }
+
+    async fn send_login(
+        &self,
+        team: Option<&str>,
+        role: Option<TokenRole>,
+        secret: [u8; 32],
+    ) -> Result<NewToken, Error> {
+        let body =
+            LoginBody { team: team.map(String::from), secret: Some(hex::encode(secret)), role };
         self.send_change(create_json_request(Method::POST, "/v1/login".into(), &body)).await
     }
 

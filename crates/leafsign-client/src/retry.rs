@@ -104,7 +104,26 @@ impl Client {
         extra_time: Duration,
         decode_reply: ReplyDecoder<T>,
     ) -> Exchange<T> {
-        request.headers.entry(header::AUTHORIZATION).or_insert_with(|| self.authorization.clone());
+        let token = match self.credentials.fetch_token().await {
+            Ok(token) => token,
+            Err(error) => return Exchange { result: Err(error), attempts: Vec::new() },
+        };
+        request.headers.insert(header::AUTHORIZATION, token.authorization.clone());
+        let mut exchange = self.run_attempts(request, extra_time, decode_reply).await;
+        if let Some(token) = self.credentials.replace_token(&token, &mut exchange.result).await {
+            request.headers.insert(header::AUTHORIZATION, token.authorization);
+            exchange.append(self.run_attempts(request, extra_time, decode_reply).await);
+        }
+        exchange
+    }
+
+    /// Like [`Self::send_with_retries`], for a `request` that has its `Authorization` header.
+    pub(crate) async fn run_attempts<T>(
+        &self,
+        request: &Request,
+        extra_time: Duration,
+        decode_reply: ReplyDecoder<T>,
+    ) -> Exchange<T> {
         let (pool, started_at) = (&self.pool, Instant::now());
         let options = CallOptions {
             timeout: self.timeout,

@@ -13,6 +13,8 @@ use crate::{Attributes, Refusal, TokenHash};
 
 /// The audience of a rule, and of a client, that names none.
 pub const DEFAULT_AUDIENCE: &str = "leafsign";
+/// How long the token of a login lasts.
+pub const LOGIN_LIFETIME_MS: u64 = 3_600_000;
 /// With the longest annotations, this many bytes of claims fit into an archive record.
 pub const MAX_RECORDED_CLAIM_BYTES: usize = 1700;
 /// The difference between an issuer's clock and a node's that an ID token's times may have.

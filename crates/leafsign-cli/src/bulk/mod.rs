@@ -14,19 +14,17 @@ use self::requests::RequestLine;
 pub use self::requests::RequestReader;
 use self::results::SignedLine;
 pub use self::results::{LineCounts, ResultWriter};
-use crate::login::ClientSource;
 
 /// An incomplete batch is sent once the input has paused for this long.
 const FLUSH_DELAY: Duration = Duration::from_millis(20);
 /// The chunks of lines that may wait between two threads.
 const CHANNEL_CAPACITY: usize = 4;
 
-/// Signs the remaining lines of `reader` with the clients that `prepare_client` derives from `source`.
+/// Signs the remaining lines of `reader` with `client`.
 ///
 /// It stops at the first line that fails, so the output has no gap.
 pub async fn sign_lines(
-    source: &ClientSource,
-    prepare_client: impl Fn(Client) -> anyhow::Result<Client>,
+    client: &Client,
     pipeline: BatchPipeline,
     mut reader: RequestReader,
     mut writer: ResultWriter,
@@ -52,9 +50,8 @@ pub async fn sign_lines(
         let result = chunks.try_for_each(|lines| writer.write_lines(&lines, &progress_bar));
         (writer.get_counts(), result.and_then(|()| writer.sync_output()))
     });
-    let get_client = async || prepare_client(source.get_client().await?);
     let sign_result = tokio::select! {
-        result = run_pipeline(get_client, pipeline, request_receiver, &result_sender, &input_name) => result,
+        result = run_pipeline(client, pipeline, request_receiver, &result_sender, &input_name) => result,
         // The writer has failed.
         () = result_sender.closed() => Ok(()),
     };
@@ -64,7 +61,7 @@ pub async fn sign_lines(
 }
 
 async fn run_pipeline(
-    get_client: impl AsyncFn() -> anyhow::Result<Client>,
+    client: &Client,
     mut pipeline: BatchPipeline,
     mut request_receiver: mpsc::Receiver<anyhow::Result<Option<Vec<RequestLine>>>>,
     result_sender: &mpsc::Sender<Vec<SignedLine>>,
@@ -73,7 +70,6 @@ async fn run_pipeline(
     let mut pending_lines = VecDeque::new();
     // Set once no further line will be pushed. Its error follows the results of the earlier lines.
     let mut input_result = None;
-    let mut client = get_client().await?;
     while input_result.is_none() || !pending_lines.is_empty() {
         let can_push = input_result.is_none() && !pipeline.is_full();
         tokio::select! {
@@ -99,19 +95,18 @@ async fn run_pipeline(
             }
             chunk = request_receiver.recv(), if can_push => match chunk.expect("the reader does not panic") {
                 Ok(Some(lines)) => {
-                    client = get_client().await?;
                     for RequestLine { position, request, annotations } in lines {
                         pending_lines.push_back((position, request.request_id.clone()));
-                        pipeline.push(&client, request, annotations);
+                        pipeline.push(client, request, annotations);
                     }
                 }
                 end => {
                     input_result = Some(end.map(drop));
-                    pipeline.flush(&client);
+                    pipeline.flush(client);
                 }
             },
             () = tokio::time::sleep(FLUSH_DELAY), if can_push && pipeline.has_unsent_requests() => {
-                pipeline.flush(&client);
+                pipeline.flush(client);
             }
         }
     }

@@ -14,12 +14,11 @@ use leafsign_protocol::request_id::check_id_text;
 use leafsign_protocol::{Attributes, DeviceProfile, ErrorCode};
 use serde_json::json;
 
-use crate::connection::{load_client_config, run_on_runtime};
+use crate::connection::run_with_client;
 use crate::formats::{
     Prehash, PrehashOption, SignatureFormat, is_stream, list_signed_files, read_public_key,
 };
 use crate::input::{is_standard_input, parse_pair, read_file};
-use crate::login::ClientSource;
 use crate::output::{is_standard_output, print_result, reserve_standard_output};
 use crate::output_file::check_outputs;
 use crate::platform::is_mount_point;
@@ -87,9 +86,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
     let jobs = create_jobs(&args)?;
     let cms_options =
         args.certificate.as_deref().map(|path| create_cms_options(&args, path)).transpose()?;
-    let source = ClientSource::new(load_client_config(options)?)?;
-    run_on_runtime(async {
-        let mut client = source.get_client().await?;
+    run_with_client(options, async |client| {
         let mut results = sign_jobs(&client, &jobs, &args, cms_options.clone()).await?;
         let reason = args.reason.as_deref().unwrap_or_default();
         let mut approval_ids =
@@ -103,9 +100,8 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
             .filter(|(_, result)| result.as_ref().is_err_and(|error| error.approval_id.is_some()))
             .unzip();
             for id in &approval_ids {
-                wait_for_approval(&source, id).await?;
+                wait_for_approval(&client, id).await?;
             }
-            client = source.get_client().await?;
             let new_results = sign_jobs(&client, &waiting_jobs, &args, cms_options.clone()).await?;
             old_results.into_iter().zip(new_results).for_each(|(old, new)| *old = new);
             approval_ids =

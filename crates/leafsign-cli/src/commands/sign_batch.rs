@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
-use leafsign_client::{BatchPipeline, Client, ClientConfig};
+use leafsign_client::{BatchPipeline, ClientConfig};
 
 use super::sign::create_annotations;
 use crate::bulk::{LineCounts, RequestReader, ResultWriter, sign_lines};
@@ -53,8 +53,9 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
     let pipeline = BatchPipeline::new(&args.key, list_endpoints(&config, args.region.as_deref())?);
     let source = ClientSource::new(config)?;
     run_on_runtime(async {
+        let client = source.get_client().await?;
         let ResolvedKey { public_key, profile, .. } =
-            resolve_key(&source.get_client().await?, &args.key, pinned_key).await?;
+            resolve_key(&client, &args.key, pinned_key).await?;
         let settings = SignSettings::new(args.prehash, args.format, profile);
         settings.check_public_key(&public_key)?;
         let mut reader = RequestReader::open(&args.input, settings)?;
@@ -64,12 +65,8 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
         writer.resume_output(&mut reader, &public_key, &progress_bar)?;
         progress_bar.set_prefix("signing");
         progress_bar.reset_eta();
-        let prepare_client = |client: Client| {
-            let client = client.with_public_key(&args.key, public_key.clone());
-            Ok(client.with_annotations(annotations.clone())?)
-        };
-        let (counts, result) =
-            sign_lines(&source, prepare_client, pipeline, reader, writer, &progress_bar).await;
+        let client = client.with_public_key(&args.key, public_key).with_annotations(annotations)?;
+        let (counts, result) = sign_lines(&client, pipeline, reader, writer, &progress_bar).await;
         progress_bar.finish_and_clear();
         if result.is_err() {
             eprintln!("{}; running it again spends no second leaf", format_counts(&counts));

@@ -28,7 +28,7 @@ impl SuccessorToken {
 impl Client {
     /// Returns the public ID of this client's token.
     pub fn get_token_id(&self) -> String {
-        self.token_hash.to_token_id()
+        self.credentials.get_present_token().hash.to_token_id()
     }
 
     /// Returns the team, the role and the owner of this client's token.
@@ -38,7 +38,10 @@ impl Client {
 
     /// Chooses the secret of a token that [`Self::rotate_own_token`] can create. Sends nothing.
     pub fn generate_successor(&self) -> SuccessorToken {
-        SuccessorToken(derive_secret(&rand::random(), &(self.token_hash, "rotation")))
+        SuccessorToken(derive_secret(
+            &rand::random(),
+            &(self.credentials.get_present_token().hash, "rotation"),
+        ))
     }
 
     /// Revokes this client's token, and creates `successor` with the same role, owner, label and
@@ -46,7 +49,8 @@ impl Client {
     /// caller must keep both tokens.
     pub async fn rotate_own_token(&self, successor: &SuccessorToken) -> Result<NewToken, Error> {
         let body = RotateTokenBody { secret: Some(hex::encode(successor.0)) };
-        match self.send_change(create_json_request(Method::POST, TOKEN_PATH.into(), &body)).await {
+        let request = create_json_request(Method::POST, TOKEN_PATH.into(), &body);
+        match self.pin_token().await?.send_change(request).await {
             Err(error @ Error::Unavailable { .. }) => {
                 let token = successor.format_token();
                 let status = self.with_token(&token)?.get_own_token().await.or(Err(error))?;
@@ -57,9 +61,10 @@ impl Client {
     }
 
     pub async fn revoke_own_token(&self) -> Result<(), Error> {
-        let request = Request::new(Method::DELETE, TOKEN_PATH.into());
-        self.send_identified(request, ADMIN_TIME, decode_no_content).await?.result?;
-        match self.get_own_token().await {
+        let (client, request) =
+            (self.pin_token().await?, Request::new(Method::DELETE, TOKEN_PATH.into()));
+        client.send_identified(request, ADMIN_TIME, decode_no_content).await?.result?;
+        match client.get_own_token().await {
             Err(error) if error.get_code() == Some(ErrorCode::Unauthenticated) => Ok(()),
             result => check_deletion(result.map(|_| true)?, "token"),
         }

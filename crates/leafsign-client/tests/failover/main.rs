@@ -4,6 +4,7 @@ mod addresses;
 mod changed_files;
 mod changes;
 mod gateways;
+mod job_logins;
 mod load_balancers;
 mod mock;
 mod overload;

@@ -27,7 +27,7 @@ use super::decision::{KeyIndex, TokenLogin};
 use super::teams::ADMIN_TEAM_ID;
 
 /// The lifetime of each token that a login issues.
-pub const LOGIN_LIFETIME_MS: u64 = 3_600_000;
+pub const LOGIN_LIFETIME_MS: u64 = leafsign_protocol::login::LOGIN_LIFETIME_MS;
 
 /// A lookup passes 3 or 4 levels, where a tree of tokens has 18. Nothing may depend on its order.
 type HashTrie<K, V> = HashTrieMapSync<K, V, FixedState>;

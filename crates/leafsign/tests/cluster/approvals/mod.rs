@@ -3,6 +3,7 @@
 mod cached_logins;
 mod ceilings;
 mod device_logins;
+mod expired_logins;
 mod fixture;
 mod known_issues;
 mod people;
