@@ -18,6 +18,7 @@ In one run each, six signers at 1 Mbit/s failed at line 3,251, while 12 signers 
 **Fix.** `link_window.rs` counts 1 KiB of reply for each request. It admits one call, and beside it the bytes that the link has carried in the last 4 s. On a fast link, the rounds have 1, 5 and 25 groups.
 
 **Options.** The window of `sign` has a period of 1 s, and stays at its minimum if a group takes longer, as on a busy signer. The endpoints' `DelayWindow` estimates the rate from one call's delay. That is wrong for a shared link, where a short call overtakes a long one.
+With the slower start, the nearest signer's window grew until it took all 3,000 lines of a test. So each endpoint still gets its first two groups before any gets more.
 A first version counted every running byte. A long message then ran alone, and the short lines behind it waited without need.
 
 **What remains.** A link that becomes several times slower during a run still has the calls of its earlier rate. A single transfer needs 16 KiB/s.

@@ -68,6 +68,8 @@ pub struct BatchPipeline {
     endpoint_windows: HashMap<usize, DelayWindow>,
     /// Time 0 of those windows.
     created_at: Instant,
+    /// The requests that each address has been given so far.
+    assigned_counts: HashMap<usize, usize>,
     link_window: LinkWindow,
     last_signature_time: LastSignatureTime,
 }
@@ -111,6 +113,7 @@ impl BatchPipeline {
             url_indexes,
             endpoint_windows: HashMap::new(),
             created_at: Instant::now(),
+            assigned_counts: HashMap::new(),
             link_window: LinkWindow::default(),
             last_signature_time: LastSignatureTime::default(),
         }
@@ -213,17 +216,23 @@ impl BatchPipeline {
             }
             let list_endpoints =
                 |url_index: &usize| client.pool.list_endpoints(|it| it == *url_index);
+            let mut indexes = Vec::from_iter(self.url_indexes.iter().flat_map(list_endpoints));
+            // The link's window opens gradually, so the first endpoint's could grow until it takes every group.
+            if count == MAX_GROUP_COUNT {
+                let get_count =
+                    |index: &usize| self.assigned_counts.get(index).copied().unwrap_or(0);
+                indexes.sort_by_key(|index| get_count(index) >= MIN_ENDPOINT_COUNT);
+            }
             let try_start = |index: usize| {
                 let window =
                     self.endpoint_windows.entry(index).or_insert_with(create_endpoint_window);
                 (window.get_available() >= count)
                     .then(|| (index, window.acquire(now - self.created_at, count)))
             };
-            let Some((endpoint_index, permit)) =
-                self.url_indexes.iter().flat_map(list_endpoints).find_map(try_start)
-            else {
+            let Some((endpoint_index, permit)) = indexes.into_iter().find_map(try_start) else {
                 return;
             };
+            *self.assigned_counts.entry(endpoint_index).or_default() += count;
             let transfer = self.link_window.start_transfer(now, transfer_len);
             let (group, client) = self.queued_groups.pop_front().expect("it has a front");
             let client = Client {
