@@ -8,9 +8,19 @@ import json
 import subprocess
 from typing import Any
 
-from spsdk.crypto.hash import EnumHashAlgorithm
 from spsdk.crypto.keys import PublicKey
 from spsdk.crypto.signature_provider import SignatureProvider
+from spsdk.exceptions import SPSDKError
+from spsdk.utils.spsdk_enum import SpsdkEnum
+
+from leafsign.spsdk_hashes import parse_hash_algorithm
+
+#: Vault's name of each hash, by SPSDK's label.
+HASH_NAMES = {
+    label: name
+    for bit_count in (224, 256, 384, 512)
+    for label, name in [(f"sha{bit_count}", f"sha2-{bit_count}"), (f"sha3_{bit_count}", f"sha3-{bit_count}")]
+}
 
 
 def run_vault(*arguments: str, stdin: bytes = b"") -> Any:
@@ -21,10 +31,13 @@ def run_vault(*arguments: str, stdin: bytes = b"") -> Any:
 class VaultProvider(SignatureProvider):  # type: ignore[misc, unused-ignore]
     identifier = "vault-transit"
 
-    def __init__(self, key: str, hash_alg: EnumHashAlgorithm, pss_padding: bool = False) -> None:
-        self.path = f"transit/sign/{key}/{hash_alg.label.lower().replace('sha', 'sha2-')}"
+    def __init__(self, key: str, hash_alg: SpsdkEnum | str | None = None, pss_padding: bool = False) -> None:
         status = run_vault("read", f"transit/keys/{key}")
         self.public_key = PublicKey.parse(status["keys"][str(status["latest_version"])]["public_key"].encode())
+        label = parse_hash_algorithm(hash_alg, self.public_key.default_hash_algorithm.label).label
+        if label not in HASH_NAMES:
+            raise SPSDKError(f"hash_alg is {label}, which Vault lacks; expected one of {sorted(HASH_NAMES)}")
+        self.path = f"transit/sign/{key}/{HASH_NAMES[label]}"
 
     @property
     def signature_length(self) -> int:

@@ -9,7 +9,10 @@ from pathlib import Path
 import pytest
 from conftest import count_spent_leaves, create_key, run_json
 
+import leafsign
+
 KEY_OPTIONS = ("--profile", "nxp-ahab", "--params", "h5w8")
+LMS_SIGNATURE_LEN = 1292
 
 
 def run_nxpimage(directory: Path, arguments: str) -> subprocess.CompletedProcess[str]:
@@ -38,7 +41,7 @@ def is_accepted(directory: Path) -> bool:
     return run_nxpimage(directory, "verify --family mimxrt2662 --binary image.bin").returncode == 0
 
 
-@pytest.mark.parametrize("hash_algorithm", ["default", "sha512", "sha3_256"])
+@pytest.mark.parametrize("hash_algorithm", ["default", "sha512", "sha3_256", "shake_256_512"])
 def test_spsdk_verifies_an_image_that_leafsign_has_signed(tmp_path: Path, hash_algorithm: str) -> None:
     key = create_key(*KEY_OPTIONS)
     fields = {"signer": f"type=leafsign;key={key}", "srk_table": create_srk_table(tmp_path, key, hash_algorithm)}
@@ -85,6 +88,33 @@ def test_spsdk_verifies_ecdsa_from_vault_beside_lms(tmp_path: Path) -> None:
     assert count_spent_leaves(key) == 1
 
 
+@pytest.mark.usefixtures("vault")
+def test_vault_signs_with_sha3_and_with_the_hash_of_its_configuration(tmp_path: Path) -> None:
+    status = subprocess.check_output(["vault", "write", "-format=json", "transit/keys/srk", "type=ecdsa-p384"])
+    (tmp_path / "ecdsa.pub").write_text(json.loads(status)["data"]["keys"]["1"]["public_key"])
+    for option, hash_algorithm in [("", "sha3_384"), (";hash_alg=sha384", "default")]:
+        srk_table = {"hash_algorithm": hash_algorithm, "srk_array": ["ecdsa.pub"] * 4}
+        result = export_image(tmp_path, {"signer": f"type=vault-transit;key=srk{option}", "srk_table": srk_table})
+        assert result.returncode == 0, result.stdout
+        assert is_accepted(tmp_path)
+
+
+def test_certificate_has_the_selected_hash_and_signs_only_with_the_expected_key(tmp_path: Path) -> None:
+    key, image_key = create_key(*KEY_OPTIONS), create_key(*KEY_OPTIONS)
+    run_json("key", "public", key, "--output", str(tmp_path / "srk.pub"))
+    run_json("key", "public", image_key, "--output", str(tmp_path / "image.pub"))
+    config = {"family": "mimxrt2662", "permissions": ["container"], "public_key_0": "image.pub"}
+    for expected_file, expected_count in [("image.pub", 0), ("srk.pub", 1)]:
+        fields = {"hash_algorithm_0": "sha384", "signer_0": f"type=leafsign;key={key};public_key={expected_file}"}
+        (tmp_path / "certificate.json").write_text(json.dumps(config | fields))
+        result = run_nxpimage(tmp_path, "certificate export -c certificate.json -o certificate.bin")
+        assert (result.returncode == 0, count_spent_leaves(key)) == (expected_count == 1, expected_count), result.stdout
+    certificate = (tmp_path / "certificate.bin").read_bytes()
+    signature_offset = int.from_bytes(certificate[4:6], "little")
+    signature = certificate[signature_offset + 8 :][: LMS_SIGNATURE_LEN]
+    leafsign.verify((tmp_path / "srk.pub").read_bytes(), certificate[:signature_offset], signature, prehash="sha384")
+
+
 def test_wrong_key_fails_the_export(tmp_path: Path) -> None:
     key, other_key = create_key(*KEY_OPTIONS), create_key(*KEY_OPTIONS)
     srk_table = create_srk_table(tmp_path, other_key, "default")
@@ -95,3 +125,4 @@ def test_wrong_key_fails_the_export(tmp_path: Path) -> None:
     ]:
         result = export_image(tmp_path, {"signer": f"type=leafsign;key={name}", "srk_table": srk_table})
         assert result.returncode != 0 and text in result.stdout, result.stdout
+    assert count_spent_leaves(key) == 0
