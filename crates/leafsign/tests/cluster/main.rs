@@ -48,6 +48,7 @@ mod operations_files;
 mod output_streams;
 mod postgres;
 mod prebuilt_trees;
+mod previous_clients;
 mod python_package;
 mod recovery;
 mod recovery_evidence;
