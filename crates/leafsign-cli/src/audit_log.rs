@@ -1,15 +1,15 @@
 //! The exported audit log: JSON Lines with one record per line, and the ledger's head last.
 //! An export that continues another starts with that one's head.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::io::{BufRead, Read, Write};
 
 use anyhow::{Context, bail, ensure};
-use leafsign_protocol::KeyLeafIndex;
 use leafsign_protocol::audit::{AuditGap, AuditHead, AuditPage, AuditRecord};
-use rangemap::RangeInclusiveSet;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+
+use crate::spent_leaves::SpentLeaves;
 
 /// Version 1 has no `credential`, `annotations` or `claims`.
 const FORMAT_VERSION: u32 = 2;
@@ -17,8 +17,6 @@ const FORMAT_VERSION: u32 = 2;
 const MAX_LINE_LEN: u64 = 32 << 20;
 const BLOCK_LEN: u64 = 2 << 20;
 const MIN_TASK_LINE_COUNT: usize = 1000;
-/// Bounds the verifier's memory. A real log has about one range per lease and restore.
-const MAX_RANGE_COUNT: usize = 4_000_000;
 const MAX_ROLLBACK_COUNT: usize = 100;
 
 /// Writes records up to a head, and checks that they lead to it.
@@ -91,13 +89,6 @@ enum Line {
     Head(HeadLine),
     /// Follows the last line of each file.
     FileEnd,
-}
-
-/// The spent leaves of each key, as ranges: leases are contiguous, so neighbours merge.
-#[derive(Default)]
-struct SpentLeaves {
-    ranges_by_key: HashMap<String, RangeInclusiveSet<u64>>,
-    range_count: usize,
 }
 
 impl FormattedRecords {
@@ -307,6 +298,8 @@ pub fn verify_export(
         }
     }
     let stated_head = stated_head.context("there is no file to verify")?;
+    summary.key_count = spent_leaves.count_keys();
+    spent_leaves.finish_check()?;
     // Anyone can add a gap's line, so it excuses nothing.
     check_head(&summary.head, &stated_head).map_err(|error| match first_gap {
         Some((line_number, gap)) => error.context(format!(
@@ -331,7 +324,6 @@ pub fn verify_export(
         );
         summary.trusted_record_count = summary.head.record_count;
     }
-    summary.key_count = spent_leaves.ranges_by_key.len();
     Ok(summary)
 }
 
@@ -379,25 +371,6 @@ fn check_head(actual: &AuditHead, expected: &AuditHead) -> anyhow::Result<()> {
         hex::encode(expected.hash)
     );
     Ok(())
-}
-
-impl SpentLeaves {
-    fn insert_leaf(&mut self, key: &str, leaf_index: KeyLeafIndex) -> anyhow::Result<()> {
-        ensure!(leaf_index < 1 << 50, "leaf_index {leaf_index} is beyond the capacity of any key");
-        let ranges = match self.ranges_by_key.get_mut(key) {
-            Some(ranges) => ranges,
-            None => self.ranges_by_key.entry(key.into()).or_default(),
-        };
-        ensure!(!ranges.contains(&leaf_index), "leaf {leaf_index} of key {key:?} is reused");
-        self.range_count -= ranges.len();
-        ranges.insert(leaf_index..=leaf_index);
-        self.range_count += ranges.len();
-        ensure!(
-            self.range_count <= MAX_RANGE_COUNT,
-            "the spent leaves form more than {MAX_RANGE_COUNT} ranges"
-        );
-        Ok(())
-    }
 }
 
 #[cfg(test)]
@@ -555,15 +528,6 @@ mod tests {
         }
         for files in [[first.clone(), "\n".into()], [String::new(), first]] {
             assert_eq!(count_bindings(&files), None);
-        }
-    }
-
-    #[test]
-    fn merges_interleaved_leases() {
-        let mut spent_leaves = SpentLeaves::default();
-        for index in 0..10_000 {
-            spent_leaves.insert_leaf("a", index / 2 + index % 2 * 5000).unwrap();
-            assert!(spent_leaves.range_count <= 2);
         }
     }
 }

@@ -11,7 +11,7 @@ use leafsign_lms::{
     verify_hss_batch,
 };
 use leafsign_pkix::{CmsSignature, DocumentKind, SignedDocument};
-use leafsign_protocol::{KeyLeafIndex, Sectors};
+use leafsign_protocol::{KeyLeafIndex, MAX_GENERATION, Sectors};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -44,6 +44,9 @@ pub struct Args {
     /// The `--recovery-leaves` that the key was created with, for the reported generation
     #[arg(long, value_name = "N")]
     recovery_leaves: Option<u64>,
+    /// The generation that created the key, for the reported generation
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=i64::from(MAX_GENERATION)))]
+    key_generation: u8,
     /// The signed files; - is standard input. A file with only a certificate or a request needs no FILE.sig
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
@@ -72,7 +75,7 @@ struct Verdict {
     valid: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     leaf_index: Option<KeyLeafIndex>,
-    /// A lower bound: it is counted from the generation that created the key.
+    /// A lower bound, unless `--key-generation` is right: a signature does not show which generation created its key.
     #[serde(skip_serializing_if = "Option::is_none")]
     generation: Option<u8>,
     /// What the file is, if its signature is inside it.
@@ -171,7 +174,7 @@ impl Verifier<'_> {
         let valid_verdict = Verdict {
             valid: true,
             leaf_index: parsed_signature.compute_key_leaf_index(),
-            generation: find_generation(&parsed_signature, self.args.recovery_leaves)?,
+            generation: find_generation(&parsed_signature, self.args)?,
             document: document_name,
             error: None,
         };
@@ -279,10 +282,7 @@ fn read_document(path: &Path, missing_signature: anyhow::Error) -> anyhow::Resul
 }
 
 /// Returns `None` for a key whose shape no cluster has.
-fn find_generation(
-    signature: &HssSignature<'_>,
-    recovery_leaves: Option<u64>,
-) -> anyhow::Result<Option<u8>> {
+fn find_generation(signature: &HssSignature<'_>, args: &Args) -> anyhow::Result<Option<u8>> {
     let params = match signature.levels() {
         [top] => KeyParams::new(top.public_key.params(), None).ok(),
         [top, lower] => {
@@ -293,7 +293,8 @@ fn find_generation(
     let Some((params, leaf_index)) = params.zip(signature.compute_key_leaf_index()) else {
         return Ok(None);
     };
-    let sectors = Sectors::for_new_key(params, 0, recovery_leaves).map_err(anyhow::Error::msg)?;
+    let sectors = Sectors::for_new_key(params, args.key_generation, args.recovery_leaves)
+        .map_err(anyhow::Error::msg)?;
     Ok(sectors.find_generation(params, leaf_index))
 }
 

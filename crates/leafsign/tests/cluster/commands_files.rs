@@ -355,4 +355,9 @@ fn verify_reports_the_generation_of_the_leaf() {
         fixture.run_shell(&format!("leafsign {verify} --recovery-leaves 24 7 8")),
         "7: valid signature\n8: valid signature, generation 1 or later\n"
     );
+    assert_eq!(
+        fixture
+            .run_shell(&format!("leafsign {verify} --recovery-leaves 24 --key-generation 3 7 8")),
+        "7: valid signature, generation 3 or later\n8: valid signature, generation 4 or later\n"
+    );
 }
