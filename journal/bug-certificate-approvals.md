@@ -1,6 +1,6 @@
-# A key that requires approvals cannot make certificates
+# A key that requires approvals could not make certificates
 
-**Found by** a model-made test of approvals with each way to sign, on real processes of release 0.5.0. **Open.**
+**Found by** a model-made test of approvals with each way to sign, on real processes of release 0.5.0.
 
 ## Steps
 
@@ -17,8 +17,17 @@ The command gets 409 `approval_pending`. The manual says to request the approval
 
 `run` in `crates/leafsign-cli/src/commands/certificate.rs` passes the refusal on. By reading, the SPSDK provider has the same gap, and `caliptra sign` needs the SHA-256 of the header's SHA-384, which the manual does not say.
 
-## Proposed fix
+## Fix
 
-Request the approval as `sign` does, and add the digest to Python's `RefusedError`. Approvers also need an option that writes the to-be-signed bytes, so that `approval approve ID FILE` can check them.
+The `certificate` commands and `caliptra sign` request the approval as `sign` does, with `--wait` and `--reason`. `--unsigned` writes the to-be-signed DER, so that `approval approve ID FILE` can check it. Printing only the digest would have let approvers vote, but not see what they allow.
+The SPSDK provider's error has the `approval request` command with its digest. A caller of Python has the message, and so its digest.
 
-**Test.** `known_issue_names_what_to_approve_for_a_certificate`
+**Test.** `certificate_commands_request_an_approval_that_approvers_can_check`
+
+## `sign --wait` ignored another approval
+
+If an approval of more files covered those of the command, the command requested its own and polled only that. Each poll now also lists the approvals, and the command signs once the complete ones of its team and key cover all its messages.
+A used approval counts too, since another job can use it between two polls, and the command then gets replays. If it was used under another request ID, the command gets 409 and waits again, without that approval.
+Signing at every poll would have been simpler, but uploads the files each time. The command's own approval stays pending, since another job may share it. The cost is one more read every 5 s.
+
+**Test.** `stops_waiting_once_another_approval_covers_the_files`

@@ -14,6 +14,7 @@ macro_rules! eprintln {
     };
 }
 
+mod approval_waiter;
 mod audit_log;
 mod audit_search;
 mod bulk;
@@ -36,6 +37,7 @@ mod redaction;
 mod sign_approvals;
 mod sign_jobs;
 mod signals;
+mod spent_leaves;
 pub mod time;
 pub mod tokens;
 

@@ -1,26 +1,33 @@
-//! Requests one approval for the files of a `sign` command that need it, and waits for the approvers.
+//! Requests one approval for the messages of a command that need it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use anyhow::{Context, bail};
-use leafsign_client::{Client, Error};
-use leafsign_protocol::MessageDigest;
+use anyhow::Context;
+use leafsign_client::{Client, Error, Signature};
 use leafsign_protocol::admin::approvals::{
-    ApprovalSpec, ApprovalState, MAX_APPROVAL_MESSAGE_COUNT, MAX_MESSAGE_NAME_LEN, MessageSpec,
+    ApprovalSpec, ApprovalStatus, MAX_APPROVAL_MESSAGE_COUNT, MAX_MESSAGE_NAME_LEN, MessageSpec,
 };
+use leafsign_protocol::{ErrorCode, MessageDigest};
 
+use crate::approval_waiter::ApprovalWaiter;
 use crate::sign_jobs::{FileJob, FileResult};
 
-const FIRST_POLL_INTERVAL: Duration = Duration::from_millis(250);
-const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
+#[derive(clap::Args)]
+pub struct ApprovalArgs {
+    /// If the key requires approvals, wait until they are given; the request is made in any case
+    #[arg(long)]
+    pub wait: bool,
+    /// For the approvers, if the key requires approvals
+    #[arg(long, value_name = "TEXT")]
+    reason: Option<String>,
+}
 
 /// Requests approvals for the jobs whose result is `approval_pending`, names them in those results, and
 /// returns their IDs.
 pub async fn request_approvals(
     client: &Client,
     key: &str,
-    reason: &str,
+    args: &ApprovalArgs,
     jobs: &[FileJob],
     results: &mut [FileResult],
 ) -> anyhow::Result<Vec<String>> {
@@ -30,9 +37,7 @@ pub async fn request_approvals(
         jobs.iter().zip(results).filter_map(|(job, it)| Some((job, it.as_mut().err()?)))
     {
         if let Some(digest) = error.unapproved_digest {
-            let mut name = job.input.to_string_lossy().into_owned();
-            name.drain(..name.ceil_char_boundary(name.len().saturating_sub(MAX_MESSAGE_NAME_LEN)));
-            let message = MessageSpec { digest: hex::encode(digest.0), name };
+            let message = create_message_spec(digest, &job.input.to_string_lossy());
             messages.entry(digest).or_insert((message, Vec::new())).1.push(error);
         }
     }
@@ -41,21 +46,9 @@ pub async fn request_approvals(
     let mut ids = Vec::new();
     for group in messages.chunks_mut(MAX_APPROVAL_MESSAGE_COUNT) {
         let messages = group.iter().map(|(message, _)| message.clone()).collect();
-        let spec = ApprovalSpec {
-            key: key.into(),
-            messages,
-            reason: reason.into(),
-            expires_in_seconds: None,
-        };
-        let approval =
-            client.request_approval(&spec).await.context("cannot request an approval")?;
+        let approval = request_approval(client, key, args, messages).await?;
         for error in group.iter_mut().flat_map(|(_, errors)| errors) {
-            error.text = format!(
-                "approval {} has {} of {} votes; repeat the command once it is approved, or pass --wait (HTTP 409)",
-                approval.id,
-                approval.approvals.len(),
-                approval.required_approvals
-            );
+            error.text = format!("{} (HTTP 409)", describe_pending_approval(&approval));
             error.approval_id = Some(approval.id.clone());
         }
         ids.push(approval.id);
@@ -63,28 +56,51 @@ pub async fn request_approvals(
     Ok(ids)
 }
 
-/// Returns once approval `id` is approved. It outlasts an outage, and the expiry of a job's login.
-pub async fn wait_for_approval(client: &Client, id: &str) -> anyhow::Result<()> {
-    eprintln!("waiting for approval {id}; approvers run `leafsign approval approve {id}`");
-    let mut interval = FIRST_POLL_INTERVAL;
+/// Signs one `message`. If that needs an approval, requests it under `name`, and waits if `args` says so.
+pub async fn sign_with_approval(
+    client: &Client,
+    key: &str,
+    message: &[u8],
+    name: &str,
+    args: &ApprovalArgs,
+) -> anyhow::Result<Signature> {
+    let mut waiter = ApprovalWaiter::default();
     loop {
-        match client.get_approval(id).await {
-            Ok(approval) => match approval.state {
-                ApprovalState::Pending => {}
-                // Another job has signed the same messages, so this one gets replays.
-                ApprovalState::Approved | ApprovalState::Used => return Ok(()),
-                ApprovalState::Expired => bail!("approval {id} has expired"),
-                ApprovalState::Rejected => {
-                    bail!(
-                        "approval {id} was rejected by {:?}",
-                        approval.rejected_by.unwrap_or_default()
-                    )
-                }
-            },
-            Err(error @ Error::Unavailable { .. }) => eprintln!("warning: {error}"),
-            Err(error) => return Err(error).context(format!("cannot wait for approval {id}")),
+        let mut problem = match client.sign(key, None, message).await {
+            Err(Error::Refused(problem)) if problem.code == ErrorCode::ApprovalPending => problem,
+            result => return Ok(result?),
+        };
+        let messages = vec![create_message_spec(MessageDigest::from_message(message), name)];
+        let approval = request_approval(client, key, args, messages).await?;
+        if !args.wait {
+            problem.detail = describe_pending_approval(&approval);
+            return Err(Error::Refused(problem).into());
         }
-        tokio::time::sleep(interval).await;
-        interval = (2 * interval).min(MAX_POLL_INTERVAL);
+        waiter.wait_for_approval(client, &approval.id).await?;
     }
+}
+
+fn create_message_spec(digest: MessageDigest, name: &str) -> MessageSpec {
+    let start = name.ceil_char_boundary(name.len().saturating_sub(MAX_MESSAGE_NAME_LEN));
+    MessageSpec { digest: hex::encode(digest.0), name: name[start..].into() }
+}
+
+async fn request_approval(
+    client: &Client,
+    key: &str,
+    args: &ApprovalArgs,
+    messages: Vec<MessageSpec>,
+) -> anyhow::Result<ApprovalStatus> {
+    let reason = args.reason.clone().unwrap_or_default();
+    let spec = ApprovalSpec { key: key.into(), messages, reason, expires_in_seconds: None };
+    client.request_approval(&spec).await.context("cannot request an approval")
+}
+
+fn describe_pending_approval(approval: &ApprovalStatus) -> String {
+    format!(
+        "approval {} has {} of {} votes; repeat the command once it is approved, or pass --wait",
+        approval.id,
+        approval.approvals.len(),
+        approval.required_approvals
+    )
 }

@@ -14,11 +14,12 @@ use sha2::{Digest, Sha384};
 use super::sign::create_annotations;
 use crate::GlobalOptions;
 use crate::caliptra::{Bundle, Role};
-use crate::connection::run_with_client;
+use crate::connection::{find_error_code, run_with_client};
 use crate::formats::read_public_key;
 use crate::input::{is_standard_input, read_small_file};
 use crate::output::{print_result, reserve_standard_output};
 use crate::output_file::{check_outputs, write_file};
+use crate::sign_approvals::{ApprovalArgs, sign_with_approval};
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -58,6 +59,8 @@ pub struct SignArgs {
     /// Where the signed bundle goes, which may be BUNDLE itself; - is standard output
     #[arg(long, short, value_name = "FILE")]
     output: PathBuf,
+    #[command(flatten)]
+    approval: ApprovalArgs,
     bundle: PathBuf,
 }
 
@@ -100,7 +103,7 @@ pub fn run(action: Action, options: &GlobalOptions) -> anyhow::Result<ExitCode> 
 
 /// Checks everything that the ROM would refuse before a leaf is spent.
 fn sign_bundle(args: SignArgs, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
-    let SignArgs { role, key, ecdsa_signature, output, bundle: path } = args;
+    let SignArgs { role, key, ecdsa_signature, output, approval, bundle: path } = args;
     reserve_standard_output(&output);
     let mut bundle = read_bundle(&path)?;
     match ecdsa_signature {
@@ -122,14 +125,16 @@ fn sign_bundle(args: SignArgs, options: &GlobalOptions) -> anyhow::Result<ExitCo
     run_with_client(options, async |client| {
         client.pin_public_key(&key, public_key);
         let digest = Sha384::digest(bundle.get_signed_bytes(role));
+        let client = client.with_annotations(annotations)?;
+        let name = format!("the {}'s header of {}", role.as_str(), path.display());
         let Signature { bytes, leaf_index, replayed } =
-            match client.with_annotations(annotations)?.sign(&key, None, &digest[..]).await {
-                Err(error) if error.get_code() == Some(ErrorCode::PublicKeyMismatch) => {
+            match sign_with_approval(&client, &key, &digest, &name, &approval).await {
+                Err(error) if find_error_code(&error) == Some(ErrorCode::PublicKeyMismatch) => {
                     let cause = format!(
                         "the bundle selects another LMS key than {key:?} for the {}",
                         role.as_str()
                     );
-                    return Err(anyhow::Error::from(error).context(cause));
+                    return Err(error.context(cause));
                 }
                 result => result?,
             };

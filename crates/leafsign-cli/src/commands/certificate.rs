@@ -5,12 +5,14 @@ use std::process::ExitCode;
 
 use leafsign_client::{Client, Signature};
 use leafsign_pkix::{CertificateTemplate, Issuer, Subject, UnsignedDocument, create_request};
+use leafsign_protocol::MessageDigest;
 use serde_json::json;
 
 use super::sign::create_annotations;
 use crate::input::read_file;
 use crate::output::{is_standard_output, print_result, reserve_standard_output};
 use crate::output_file::{check_outputs, write_file};
+use crate::sign_approvals::{ApprovalArgs, sign_with_approval};
 use crate::time::parse_time_ms;
 use crate::{GlobalOptions, UsageError};
 
@@ -63,6 +65,11 @@ pub struct CommonArgs {
     output: PathBuf,
     #[arg(long, ignore_case = true, default_value = "pem")]
     format: Encoding,
+    /// Sign nothing, and write the DER that the key would sign, for `approval approve ID FILE`
+    #[arg(long, conflicts_with_all = ["format", "wait", "reason"])]
+    unsigned: bool,
+    #[command(flatten)]
+    approval: ApprovalArgs,
 }
 
 #[derive(clap::Args)]
@@ -99,16 +106,31 @@ pub async fn run(
     let (Action::Request { common, .. }
     | Action::SelfSign { common, .. }
     | Action::Issue { common, .. }) = &action;
-    let CommonArgs { key, output, format } = common;
+    let CommonArgs { key, output, format, unsigned, approval } = common;
     reserve_standard_output(output);
     check_outputs([output.as_path()])?;
     let document = create_document(client, key, &action).await?;
+    if *unsigned {
+        write_file(output, &document.signed_part)?;
+        let digest = hex::encode(MessageDigest::from_message(&document.signed_part).0);
+        let report = json!({ "output": output.to_string_lossy(), "sha256": digest });
+        return print_result(options, &report, |_| match is_standard_output(output) {
+            true => String::new(),
+            false => format!("wrote {} (SHA-256 {digest})", output.display()),
+        });
+    }
 
+    let name = match &action {
+        Action::Request { subject, .. } => format!("certificate request of {subject}"),
+        Action::SelfSign { subject, .. } => format!("root certificate of {subject}"),
+        Action::Issue { csr, ca: true, .. } => format!("CA certificate for {}", csr.display()),
+        Action::Issue { csr, ca: false, .. } => format!("certificate for {}", csr.display()),
+    };
     let annotations =
         create_annotations(Some(&**output).filter(|path| !is_standard_output(path)), &[])?;
     let client = client.with_annotations(annotations)?;
     let Signature { bytes, leaf_index, replayed } =
-        client.sign(key, None, document.signed_part.clone()).await?;
+        sign_with_approval(&client, key, &document.signed_part, &name, approval).await?;
     let document = document.attach_signature(&bytes)?;
     let bytes = match format {
         Encoding::Pem => document.encode_pem()?,

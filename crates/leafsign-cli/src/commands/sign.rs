@@ -14,6 +14,7 @@ use leafsign_protocol::request_id::check_id_text;
 use leafsign_protocol::{Attributes, DeviceProfile, ErrorCode};
 use serde_json::json;
 
+use crate::approval_waiter::ApprovalWaiter;
 use crate::connection::run_with_client;
 use crate::formats::{
     Prehash, PrehashOption, SignatureFormat, is_stream, list_signed_files, read_public_key,
@@ -23,7 +24,7 @@ use crate::output::{is_standard_output, print_result, reserve_standard_output};
 use crate::output_file::check_outputs;
 use crate::platform::is_mount_point;
 use crate::profiles::{ResolvedKey, SignSettings, resolve_key};
-use crate::sign_approvals::{request_approvals, wait_for_approval};
+use crate::sign_approvals::{ApprovalArgs, request_approvals};
 use crate::sign_jobs::{FileJob, FileResult, MAX_GROUP_BYTE_COUNT, SignOptions, sign_files};
 use crate::{GlobalOptions, UsageError};
 
@@ -63,12 +64,8 @@ pub struct Args {
     /// removes one
     #[arg(long = "annotation", value_name = "NAME=VALUE", value_parser = parse_pair)]
     annotations: Vec<(String, String)>,
-    /// If the key requires approvals, wait until they are given; the request is made in any case
-    #[arg(long)]
-    wait: bool,
-    /// For the approvers, if the key requires approvals
-    #[arg(long, value_name = "TEXT")]
-    reason: Option<String>,
+    #[command(flatten)]
+    approval: ApprovalArgs,
 }
 
 #[derive(Clone, Copy, Eq, PartialEq, clap::ValueEnum)]
@@ -88,11 +85,11 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
         args.certificate.as_deref().map(|path| create_cms_options(&args, path)).transpose()?;
     run_with_client(options, async |client| {
         let mut results = sign_jobs(&client, &jobs, &args, cms_options.clone()).await?;
-        let reason = args.reason.as_deref().unwrap_or_default();
+        let mut waiter = ApprovalWaiter::default();
         let mut approval_ids =
-            request_approvals(&client, &args.key, reason, &jobs, &mut results).await?;
+            request_approvals(&client, &args.key, &args.approval, &jobs, &mut results).await?;
         // An approval can lose a vote before its messages are signed.
-        while args.wait && !approval_ids.is_empty() {
+        while args.approval.wait && !approval_ids.is_empty() {
             let (waiting_jobs, old_results): (Vec<_>, Vec<_>) = (jobs
                 .iter()
                 .cloned()
@@ -100,12 +97,12 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
             .filter(|(_, result)| result.as_ref().is_err_and(|error| error.approval_id.is_some()))
             .unzip();
             for id in &approval_ids {
-                wait_for_approval(&client, id).await?;
+                waiter.wait_for_approval(&client, id).await?;
             }
             let new_results = sign_jobs(&client, &waiting_jobs, &args, cms_options.clone()).await?;
             old_results.into_iter().zip(new_results).for_each(|(old, new)| *old = new);
             approval_ids =
-                request_approvals(&client, &args.key, reason, &jobs, &mut results).await?;
+                request_approvals(&client, &args.key, &args.approval, &jobs, &mut results).await?;
         }
         let exit_code = report_results(&jobs, &results, options);
         if let Some(warning) = describe_low_key(&client, &args.key, &results).await {
@@ -157,7 +154,7 @@ fn create_job(input: &Path, args: &Args) -> anyhow::Result<FileJob> {
         ensure!(!metadata.is_dir(), "{} is a directory: list the files in it", input.display());
         (len, version) = (Some(metadata.len()), Some((&metadata).into()));
     }
-    if args.wait && len.is_none() {
+    if args.approval.wait && len.is_none() {
         let message =
             format!("--wait reads each file twice, but {} is not a regular file", input.display());
         return Err(UsageError(message).into());

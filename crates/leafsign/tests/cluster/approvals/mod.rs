@@ -5,12 +5,12 @@ mod ceilings;
 mod device_logins;
 mod expired_logins;
 mod fixture;
-mod known_issues;
 mod people;
 mod provider;
 mod resent_logins;
 mod retirement;
 mod rollover;
+mod waiting_commands;
 
 use leafsign_testkit::cluster::{Process, wait_until};
 use reqwest::Version;
