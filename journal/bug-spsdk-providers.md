@@ -6,7 +6,7 @@
 
 `nxpimage ahab certificate export` with SHA-384 or SHA-512 ended in an `AttributeError`. SPSDK passes one enum for an image, another for a certificate, and text for `;hash_alg=`. Each provider knew only some of these, and the Vault provider built the name `sha2-3_384` for SHA-3.
 
-Both now parse the option in one function. The leafsign provider hashes with SPSDK's own code, which also has its names for SHAKE. The Vault provider has a table, and names a hash that Vault lacks.
+Both now parse the option in one function. The Vault provider has a table, and names a hash that Vault lacks.
 
 ## A wrong key
 

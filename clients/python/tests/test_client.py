@@ -207,7 +207,9 @@ def test_signal_handler_signs_during_a_login(monkeypatch: pytest.MonkeyPatch) ->
         server.shutdown()
 
 
-def test_signs_after_a_change_of_the_working_directory(key: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_signs_after_a_change_of_the_working_directory(
+    key: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     config = tomllib.loads(write_config(tmp_path, ["SIGNER"], 20_000).read_text())
     shutil.copy(config["ca_file"], tmp_path / "ca.pem")
     (tmp_path / "client.toml").write_text(f"endpoints = {config['endpoints']}\nca_file = 'ca.pem'")

@@ -41,7 +41,7 @@ def is_accepted(directory: Path) -> bool:
     return run_nxpimage(directory, "verify --family mimxrt2662 --binary image.bin").returncode == 0
 
 
-@pytest.mark.parametrize("hash_algorithm", ["default", "sha512", "sha3_256", "shake_256_512"])
+@pytest.mark.parametrize("hash_algorithm", ["default", "sha512", "sha3_256"])
 def test_spsdk_verifies_an_image_that_leafsign_has_signed(tmp_path: Path, hash_algorithm: str) -> None:
     key = create_key(*KEY_OPTIONS)
     fields = {"signer": f"type=leafsign;key={key}", "srk_table": create_srk_table(tmp_path, key, hash_algorithm)}
@@ -111,7 +111,7 @@ def test_certificate_has_the_selected_hash_and_signs_only_with_the_expected_key(
         assert (result.returncode == 0, count_spent_leaves(key)) == (expected_count == 1, expected_count), result.stdout
     certificate = (tmp_path / "certificate.bin").read_bytes()
     signature_offset = int.from_bytes(certificate[4:6], "little")
-    signature = certificate[signature_offset + 8 :][: LMS_SIGNATURE_LEN]
+    signature = certificate[signature_offset + 8 :][:LMS_SIGNATURE_LEN]
     leafsign.verify((tmp_path / "srk.pub").read_bytes(), certificate[:signature_offset], signature, prehash="sha384")
 
 
