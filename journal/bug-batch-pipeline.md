@@ -21,6 +21,15 @@ In one run each, six signers at 1 Mbit/s failed at line 3,251, while 12 signers 
 With the slower start, the nearest signer's window grew until it took all 3,000 lines of a test. So each endpoint still gets its first two groups before any gets more.
 A first version counted every running byte. A long message then ran alone, and the short lines behind it waited without need.
 
+| link | signers | input | before | after |
+|---|---|---|---|---|
+| 1 Mbit/s | 12 | 4,000 short lines | Failed after 105 s, with 1,000 lines written | 86 s |
+| 192 kbit/s | 12 | 750 short lines | Not run | 95 s |
+| 512 kbit/s | 3 | 30 lines of 100 KB | See above | 178 s |
+| 256 kbit/s | 3 | 10 lines of 100 KB | Not run | 162 s |
+
+Each figure is one run, on a busy machine. Each run after the fix spent one leaf per line. The long lines take three times as long as their bytes need, as with `sign`; by reading, a call is repeated on another signer while the end of its upload waits in buffers.
+
 **What remains.** A link that becomes several times slower during a run still has the calls of its earlier rate. A single transfer needs 16 KiB/s.
 
 **Test.** `starts_only_the_calls_that_a_slow_link_can_carry`, and the tests in `link_window.rs`

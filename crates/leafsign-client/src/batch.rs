@@ -1,8 +1,5 @@
 //! Calls of `sign-batch`: their encodings, the retries of single results, and verification.
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
@@ -12,7 +9,6 @@ use leafsign_lms::{VerifyJob, verify_hss_batch};
 use leafsign_protocol::http::{SignBatchBody, SignBatchItem, SignBatchReply, SignBatchResult};
 use leafsign_protocol::limits::{BATCH_TIME_PER_REQUEST, MAX_BATCH_COUNT};
 use leafsign_protocol::{Attributes, Refusal};
-use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::attempt_history::AttemptHistory;
@@ -21,14 +17,8 @@ use crate::encoding::{create_json_request, format_path, parse_json};
 use crate::message::run_blocking;
 use crate::reply_kind::decode_json;
 use crate::retry::Exchange;
-use crate::signing::decode_signature;
+use crate::signing::{BATCH_RETRY_DELAY, decode_signature};
 use crate::{Client, Error, Signature, UnverifiedReply};
-
-pub(crate) const BATCH_RETRY_DELAY: Duration = Duration::from_secs(1);
-
-/// When any of several calls last got a signature. They compete for one rate limit, so each goes on
-/// while another one advances.
-pub(crate) type LastSignatureTime = Arc<Mutex<Option<Instant>>>;
 
 /// One message of a batch.
 #[derive(Clone, Debug)]

@@ -67,9 +67,9 @@ pub use signing::{Signature, UnverifiedReply};
 pub use tls::create_tls_config;
 pub use upload_window::UploadWindow;
 
-use batch::LastSignatureTime;
 use credentials::{Credentials, Token};
 use endpoints::EndpointPool;
+use signing::LastSignatureTime;
 
 /// A handle to one cluster. Clones share connections, endpoint health, the retry budget and public
 /// keys.

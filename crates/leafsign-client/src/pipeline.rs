@@ -10,9 +10,9 @@ use leafsign_protocol::Attributes;
 use leafsign_protocol::limits::MAX_BATCH_COUNT;
 use tokio::task::JoinSet;
 
-use crate::batch::LastSignatureTime;
 use crate::leaf_budget::{LeafBudget, fetch_usable_leaf_count};
 use crate::link_window::{LinkWindow, Transfer};
+use crate::signing::LastSignatureTime;
 use crate::{BatchRequest, Client, Error, Signature};
 
 /// A full batch would delay the first results, and leave too few batches to spread over the signers.

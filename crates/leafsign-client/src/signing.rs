@@ -1,5 +1,6 @@
 //! Signing of single messages, and verification of what the signers return.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use base64::Engine;
@@ -12,9 +13,10 @@ use leafsign_protocol::http::{
 };
 use leafsign_protocol::request_id::check_id_text;
 use leafsign_protocol::{ErrorCode, KeyLeafIndex};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::attempt_history::AttemptHistory;
-use crate::batch::BATCH_RETRY_DELAY;
 use crate::connection::Request;
 use crate::encoding::{create_json_header, format_path};
 use crate::message::run_blocking;
@@ -29,6 +31,11 @@ const MAX_BUFFERED_LEN: u64 = 4 << 20;
 const MIN_UPLOAD_RATE: f64 = 1e6;
 /// In bytes per second. After the upload, the signer reads the message again to hash it.
 const MIN_HASH_RATE: f64 = 20e6;
+pub(crate) const BATCH_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// When any of several calls last got a signature. They compete for one rate limit, so each goes on
+/// while another one advances.
+pub(crate) type LastSignatureTime = Arc<Mutex<Option<Instant>>>;
 
 /// An HSS signature.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -67,7 +74,7 @@ impl Client {
         let mut body: SignatureBody = result
             .map_err(|error| AttemptHistory::from_attempts(&attempts).check_refusal(error))?;
         if let Some(last_signature_time) = &self.last_signature_time {
-            *last_signature_time.lock() = Some(tokio::time::Instant::now());
+            *last_signature_time.lock() = Some(Instant::now());
         }
         if let Some(public_key) = body.public_key.take().and_then(|text| hex::decode(text).ok()) {
             self.public_keys.lock().entry(key.into()).or_insert(public_key.into());
