@@ -1,6 +1,6 @@
 """Uses the approvers' page in Chromium, as two approvers would.
 
-Usage: approvers_page.py ENDPOINT CERTIFICATE_HASH FIRST_TOKEN SECOND_TOKEN [--reviews | --searches]
+Usage: approvers_page.py ENDPOINT CERTIFICATE_HASH FIRST_TOKEN SECOND_TOKEN [--reviews | --searches | --late-replies]
 
 The cluster has the pending approvals that approvers_page.rs creates. With LEAFSIGN_SCREENSHOTS set to a
 directory, it saves a screenshot of each step there. An option selects the cases in which the page must not
@@ -17,7 +17,7 @@ import sys
 from pathlib import Path
 from typing import Any
 
-from playwright.sync_api import Browser, FilePayload, Page, expect, sync_playwright
+from playwright.sync_api import Browser, FilePayload, Page, Route, expect, sync_playwright
 
 MARKUP = "<img src=x onerror=alert(1)><b>bold</b>"
 TIMEOUT_MS = 90_000
@@ -168,6 +168,12 @@ def check_file_choices(page: Page) -> None:
     expect(dialog.locator(".matched")).to_have_count(11)
     expect(dialog.locator(".unmatched-list bdi")).to_have_text(["image-7.bin"])
     save_screenshot(page, "mismatch")
+    # Unlike buffers, paths go through the browser, which reports no change if they are the same.
+    for content, expected_count in [(b"image 0", 1), (b"rebuilt", 0), (b"image 0", 1)]:
+        Path("own.bin").write_bytes(content)
+        page.locator("dialog input").set_input_files("own.bin")
+        expect(dialog).to_contain_text(f"Your files match {expected_count} of 12 messages.")
+    expect(dialog).to_contain_text("Compared: own.bin")
     with Path("large.bin").open("wb") as file:
         file.truncate(5 << 30)
     page.locator("dialog input").set_input_files("large.bin")
@@ -228,6 +234,66 @@ def check_votes(page: Page, other_token: str) -> None:
     expect(result).to_be_hidden()
 
 
+def hold_request(page: Page, pattern: str) -> list[Route]:
+    """Returns a list that gets the next request for `pattern`, which then waits."""
+    routes: list[Route] = []
+    page.route(pattern, lambda route: routes.append(route), times=1)
+    return routes
+
+
+def release_request(page: Page, routes: list[Route]) -> None:
+    """Returns once the page has handled the reply. Its handlers run before the task that reports it."""
+    while not routes:
+        page.wait_for_timeout(20)
+    page.evaluate("""() => {
+        const parseJson = Response.prototype.json;
+        window.handledReply = new Promise((resolve) => {
+            Response.prototype.json = function () {
+                Response.prototype.json = parseJson;
+                return parseJson.call(this).finally(() => scheduler.postTask(resolve));
+            };
+        });
+    }""")
+    routes[0].continue_()
+    page.evaluate("() => window.handledReply")
+
+
+def check_late_replies(page: Page) -> None:
+    dialog, (first_id, second_id) = page.locator("dialog"), map(request_approval, ["first", "second"])
+    page.reload()
+    expect(page.locator("article")).to_have_count(4)
+    page.clock.pause_at(page.evaluate("() => Date.now()") / 1000 + 1)
+
+    routes = hold_request(page, f"**/v1/approvals/{first_id}")
+    page.locator("article", has_text=first_id).get_by_role("button").click()
+    open_review(page, second_id)
+    release_request(page, routes)
+    assert second_id in dialog.inner_text(), "a late reply has replaced the review"
+    click_button(page, "Close")
+
+    routes = hold_request(page, f"**/v1/approvals/{first_id}/approve")
+    open_review(page, first_id)
+    click_button(page, "Approve")
+    click_button(page, "Close")
+    open_review(page, second_id)
+    release_request(page, routes)
+    assert dialog.is_visible(), "a late reply has closed the review"
+    expect(page.locator("#vote-result")).to_contain_text(f"Request {first_id}: Your approval counts.")
+
+
+def check_search_across_restore(page: Page) -> None:
+    with page.expect_response("**/v1/audit?*") as response:
+        page.get_by_role("link", name="Audit log").click()
+    expect(page.locator("#audit-rows tr")).to_have_count(100)
+    reply = response.value.json()
+    reply["history"]["restores"].append({"epoch": "1799609827046-19125fe7"})
+    page.route("**/v1/audit?*", lambda route: route.fulfill(json=reply), times=1)
+    click_button(page, "Load later records")
+    expect(page.locator("#audit-summary")).to_contain_text("The search has failed")
+    expect(page.get_by_role("alert")).to_contain_text("the ledger was restored")
+    expect(page.locator("#audit-more")).to_be_hidden()
+
+
 def check_rejection(page: Page, token: str, approval_id: str, can_reject: bool) -> None:
     log_in(page, token)
     open_review(page, approval_id)
@@ -265,7 +331,8 @@ def check_searches(page: Page) -> None:
     run_command("sign --key key file", token)
     page.on("request", lambda request: urls.append(request.url))
     search_log(page, "Token ID", token, "1 record")
-    for label, value in [("Request ID", token), ("Token ID", token.removeprefix("leafsign_"))]:
+    malformed_tokens = [token.removeprefix("leafsign_"), token[:-1], f'"{token}"', f"Bearer {token}", token.upper()]
+    for label, value in [("Request ID", token), *(("Token ID", text) for text in malformed_tokens)]:
         search_log(page, "Team", "admin", "oldest first")
         search_log(page, label, value, "The search has failed")
     assert urls and not any(token[-32:] in url for url in urls)
@@ -320,6 +387,13 @@ def main() -> None:
             check_searches(page)
             check_outage(page)
             check_key_refresh(page)
+        elif options == ["--late-replies"]:
+            log_in(page, first_token)
+            expect(page.locator("#identity")).to_contain_text("alice")
+            check_late_replies(page)
+            page = open_page(browser, endpoint, errors)
+            log_in(page, first_token)
+            check_search_across_restore(page)
         if options:
             assert errors == []
             return

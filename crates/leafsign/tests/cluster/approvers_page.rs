@@ -74,3 +74,8 @@ fn review_shows_the_present_matches_and_the_outcome_of_each_vote() {
 fn search_and_keys_agree_with_the_commands_and_outlast_an_outage() {
     run_browser(&Fixture::start("h10w1"), "--searches");
 }
+
+#[test]
+fn no_late_reply_changes_a_review_and_no_search_continues_after_a_restore() {
+    run_browser(&Fixture::start("h10w1"), "--late-replies");
+}

@@ -53,3 +53,16 @@ export async function fetchAllItems(path, field, query = {}) {
   } while (after !== null);
   return items;
 }
+
+/** Wraps `fetchValue`, so that a call whose reply is overtaken by a later call's returns that later value. */
+export function keepNewestValue(fetchValue) {
+  let [callCount, newest] = [0, { callNumber: 0, value: null }];
+  return async () => {
+    const callNumber = ++callCount;
+    const value = await fetchValue();
+    if (callNumber > newest.callNumber) {
+      newest = { callNumber, value };
+    }
+    return newest.value;
+  };
+}

@@ -1,6 +1,6 @@
 // The pending approvals, and the dialog in which an approver reviews one and votes.
 
-import { callApi, fetchAllItems } from "./api.js";
+import { callApi, fetchAllItems, keepNewestValue } from "./api.js";
 import { computeMessageDigests } from "./digests.js";
 import {
   createButton,
@@ -22,15 +22,19 @@ const STATE_CLASSES = { pending: "warning", approved: "success", used: "success"
 let shownJson = null;
 /** The reply of `/v1/me`. */
 let caller = null;
+/** Counts the clicks that open a review. Only the reply to the last one is shown. */
+let reviewCount = 0;
+
+const fetchApprovals = keepNewestValue(() =>
+  Promise.all(["pending", "approved"].map((state) => fetchAllItems("/v1/approvals", "approvals", { state }))),
+);
 
 export function setCaller(token) {
   caller = token;
 }
 
 export async function refreshApprovals() {
-  const [pending, approved] = await Promise.all(
-    ["pending", "approved"].map((state) => fetchAllItems("/v1/approvals", "approvals", { state })),
-  );
+  const [pending, approved] = await fetchApprovals();
   pending.sort((a, b) => b.can_approve - a.can_approve || a.created_at_ms - b.created_at_ms);
   approved.sort((a, b) => a.created_at_ms - b.created_at_ms);
   const openCount = pending.filter((approval) => approval.can_approve).length;
@@ -98,7 +102,12 @@ function createMessageItem({ name, digest }) {
 /** The list has only the first messages of each approval, and a vote covers all of them. */
 async function openReview(id) {
   setNotice(getElement("vote-result"), null);
-  showReview(await callApi(`/v1/approvals/${id}`), null);
+  const reviewNumber = ++reviewCount;
+  const approval = await callApi(`/v1/approvals/${id}`);
+  if (reviewNumber !== reviewCount) {
+    return;
+  }
+  showReview(approval, null);
   const dialog = getElement("review");
   dialog.showModal();
   // The buttons follow the last message, so an approver passes every one.
@@ -115,25 +124,30 @@ function showReview(approval, errorText) {
     setNotice(errorNotice, text);
     errorNotice.scrollIntoView({ block: "center" });
   };
+  // Before a reply arrives, the approver can have closed this review, and opened another.
+  const isShown = () => dialog.open && errorNotice.isConnected;
+  const nameRequest = (text) => `Request ${approval.id}: ${text}`;
   const submitVote = async (action) => {
     voteButtons.forEach((button) => (button.disabled = true));
     try {
       const [className, text] = describeVote(action, await callApi(`${path}/${action}`, { method: "POST" }));
       getElement("vote-result").className = `notice ${className}`;
-      setNotice(getElement("vote-result"), text);
-      dialog.close();
+      setNotice(getElement("vote-result"), isShown() ? text : nameRequest(text));
+      if (isShown()) {
+        dialog.close();
+      }
     } catch (error) {
       const isRefused = error.status >= 400 && error.status < 500;
       const text = `${isRefused ? "Refused" : "Your vote may not have arrived"}: ${error.message}`;
       showError(text);
       voteButtons.forEach((button) => (button.disabled = false));
-      // The request can have ended since the review was opened, and the dialog can show another one by now.
+      // The request can have ended since the review was opened.
       const latest = await callApi(path).catch(() => approval);
-      if (errorNotice.isConnected && JSON.stringify(latest) !== JSON.stringify(approval)) {
-        showReview(latest, text);
+      if (!isShown()) {
+        throw new Error(nameRequest(text));
       }
-      if (!dialog.open || !dialog.textContent.includes(approval.id)) {
-        throw new Error(text);
+      if (JSON.stringify(latest) !== JSON.stringify(approval)) {
+        showReview(latest, text);
       }
     }
     await refreshApprovals();
@@ -197,6 +211,8 @@ function createFileCheck(messageList) {
   let choiceCount = 0;
   input.addEventListener("change", async () => {
     const [choiceNumber, files] = [++choiceCount, [...input.files]];
+    // A browser reports no change if the same paths are chosen again, even with other content.
+    input.value = "";
     items.forEach((item) => item.classList.remove("matched", "unmatched"));
     setChildren(results, files.length > 0 && createElement("p.muted", "Hashing…"));
     const hashedFiles = [];
@@ -231,7 +247,14 @@ function compareFiles(items, files) {
   const hiddenCount = unmatchedItems.length - MAX_NAMED_MESSAGE_COUNT;
   const text = `Your files match ${items.length - unmatchedItems.length} of ${formatCount(items.length, "message")}.`;
   const isClean = absentNames.length + unreadNames.length === 0;
+  const moreFileCount = files.length - MAX_NAMED_MESSAGE_COUNT;
   return [
+    createElement(
+      "p.muted",
+      "Compared: ",
+      createNames(files.slice(0, MAX_NAMED_MESSAGE_COUNT)),
+      moreFileCount > 0 && ` and ${formatCount(moreFileCount, "more file")}`,
+    ),
     unmatchedItems.length === 0
       ? createElement(`p.notice.${isClean ? "success" : "warning"}`, text)
       : createElement("p.notice.warning", text, " An approval also covers these, which match no file:"),

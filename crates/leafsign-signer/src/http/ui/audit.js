@@ -8,10 +8,13 @@ const PAGE_RECORD_COUNT = 100;
 /** A page can be empty, so one click reads up to this many. */
 const MAX_PAGE_COUNT = 20;
 const DEFAULT_PERIOD_MS = 86_400_000;
+/** Finds enough of a token to keep it out of a URL. */
 const TOKEN_PATTERN = /leafsign_[0-9a-f]{48}/i;
+/** A token with its optional ticket. The ID of any other text matches nothing, which would read as "it signed nothing". */
+const WHOLE_TOKEN_PATTERN = /^leafsign_[0-9a-f]{64}(\.|$)/;
 
 const form = getElement("audit-form");
-/** The latest search: its `filters`, the `queries` that have further pages, and the `rows` so far. */
+/** The latest search: its `filters`, the `queries` that have further pages, the `rows` so far, and their `historyId`. */
 let currentSearch = null;
 
 export async function showAudit() {
@@ -22,7 +25,7 @@ export async function showAudit() {
 }
 
 async function startSearch() {
-  const search = (currentSearch = { filters: {}, queries: null, rows: [] });
+  const search = (currentSearch = { filters: {}, queries: null, rows: [], historyId: null });
   for (const [name, value] of new FormData(form)) {
     search.filters[name] = name.endsWith("_ms") && value !== "" ? Date.parse(`${value}Z`) : value.trim();
   }
@@ -34,14 +37,14 @@ async function startSearch() {
 /** Returns one query for each digest that a matching record can have. A query is in a URL, so it has no token. */
 async function createQueries(filters) {
   const query = { ...filters, limit: PAGE_RECORD_COUNT, cursor: null };
-  if (TOKEN_PATTERN.test(query.credential)) {
+  if (WHOLE_TOKEN_PATTERN.test(query.credential)) {
     query.credential = form.elements.credential.value = await deriveTokenId(query.credential);
+  }
+  if (!/^([0-9a-f]{16})?$/i.test(query.credential)) {
+    throw new Error("the token ID is invalid: use 16 hexadecimal digits, or the whole token and nothing else");
   }
   if (Object.values(query).some((value) => TOKEN_PATTERN.test(value))) {
     throw new Error("a field has a token, which was not sent; enter it as the token ID");
-  }
-  if (!/^([0-9a-f]{16})?$/i.test(query.credential)) {
-    throw new Error("the token ID is invalid: use 16 hexadecimal digits, or the whole token");
   }
   const digest = query.digest.toLowerCase().replace(/^sha(256|384|512):/, "");
   if (!/^(([0-9a-f]{32}){2,4})?$/.test(digest)) {
@@ -80,6 +83,7 @@ async function loadRecords() {
 
 /** `pages` has the next page of each query of `search`. */
 function addPages(search, pages) {
+  pages.forEach((page) => checkHistory(search, page));
   for (const record of pages.flatMap((page) => page.records)) {
     search.rows.push({ timeMs: (record.binding ?? record.admin).time_ms, element: createRow(record) });
   }
@@ -92,6 +96,15 @@ function addPages(search, pages) {
   }
   const nextQueries = search.queries.map((query, index) => ({ ...query, cursor: pages[index].next_cursor }));
   search.queries = nextQueries.filter((query) => query.cursor !== null);
+}
+
+/** A cursor is valid only in the history that gave it. Only a token of the team `admin` gets a `history`. */
+function checkHistory(search, { history }) {
+  const historyId = history && JSON.stringify([history.origin, history.restores.map((restore) => restore.epoch)]);
+  if (historyId && historyId !== (search.historyId ??= historyId)) {
+    search.queries = [];
+    throw new Error("the ledger was restored during this search; search again");
+  }
 }
 
 function describeResult({ filters, queries, rows }) {

@@ -1,16 +1,17 @@
 // Each key's capacity and forecast, those that run out first on top.
 
-import { fetchAllItems } from "./api.js";
+import { fetchAllItems, keepNewestValue } from "./api.js";
 import { createElement, formatCount, formatNumber, formatRelativeTime, getElement, setChildren } from "./dom.js";
 
 const MAX_ROW_COUNT = 500;
 const WARNING_PERIOD_MS = 90 * 86_400_000;
 const MAX_FORECAST_MS = 100 * 365 * 86_400_000;
 
+const fetchKeys = keepNewestValue(() => fetchAllItems("/v1/keys", "keys"));
 let keys = [];
 
 export async function refreshKeys() {
-  keys = await fetchAllItems("/v1/keys", "keys");
+  keys = await fetchKeys();
   const getForecast = (key) => (key.retired ? null : key.exhaustion_forecast_ms) ?? Number.MAX_VALUE;
   keys.sort((a, b) => getForecast(a) - getForecast(b));
   showRows();
