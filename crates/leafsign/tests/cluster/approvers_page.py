@@ -17,7 +17,14 @@ import sys
 from pathlib import Path
 from typing import Any
 
-from playwright.sync_api import Browser, FilePayload, Page, Route, expect, sync_playwright
+from playwright.sync_api import (
+    Browser,
+    FilePayload,
+    Page,
+    Route,
+    expect,
+    sync_playwright,
+)
 
 MARKUP = "<img src=x onerror=alert(1)><b>bold</b>"
 TIMEOUT_MS = 90_000
