@@ -28,4 +28,5 @@ Cluster version 6 gets two decisions.
 
 ## Tests
 
-`suspects_the_keys_once_the_sealed_stores_return` was a known issue, and also runs with the mutant `IgnoresUnreadStores`. `reads_the_sealed_stores_after_a_restore_and_suspects_no_later_key` adds a restore and a restart. The rule has no model, since it only reads and freezes.
+`suspects_the_keys_once_the_sealed_stores_return` was a known issue, and also runs with the mutant `IgnoresUnreadStores`. `reads_the_sealed_stores_after_a_restore_and_suspects_no_later_key` adds a restore and a restart.
+The model is `model/unread_stores.rs`. It has one move, two later generations, restores from a backup of any age, and stores that fail or lose their record for a while. It found no violation, and each of its six mutants has a counterexample. It has no gaps, and no seal that is written after the leader's read.

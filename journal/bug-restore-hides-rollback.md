@@ -11,7 +11,7 @@
 | option | result |
 |---|---|
 | Keep the highest mark of each epoch | Rejected. After `--nothing-lost`, the same epoch passes the lost mark. Existing data has no such entries, and would seal. |
-| Keep the ranges in which nothing was committed | Kept (R6). A missing range only loses evidence, so old data and a bound are safe. |
+| Keep the ranges in which nothing was committed | Kept (R6). A missing range only loses evidence, so old data seals nothing. |
 | Keep them only in the store records | Rejected. A follower that has not read the records yet would replace the signer's mark. |
 | A gap for every election | Rejected. It adds a write of the records to every failover, and elections would push out the gaps that matter. |
 | Let only the leader write a restore's gap | The model loses the evidence if a second restore follows at once (`catches_gap_that_no_claim_holds`). |
@@ -29,7 +29,7 @@
 
 ## Cost
 
-A store record grows by up to 90 bytes for each restore and each restart of most replicas, and by at most 64 of those. The first leader after such a restart writes the records. During a joint membership that waits for the next step, since a test of an interrupted move failed when the joint step needed a second write.
+A store record grows with each restore and each restart of most replicas. At first it kept only 64 gaps, which was [a bug](bug-restarts-remove-gap.md). The first leader after such a restart writes the records. During a joint membership that waits for the next step, since a test of an interrupted move failed when the joint step needed a second write.
 A restore on records with gaps starts at cluster version 6, if every replica supports it. During the upgrade from 0.4.0, a clock gap can need `recover --nothing-lost` where a replica of that release was the only witness.
 
 ## Tests

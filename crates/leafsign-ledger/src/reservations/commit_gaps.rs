@@ -2,6 +2,10 @@
 //!
 //! A committed mark in such a gap proves that the stores were rolled back, whatever a later restore has
 //! covered. A gap never becomes false, so gaps merge by union, and a missing one only loses that proof.
+//!
+//! No gap is ever removed: any of them can hold a lost mark, and any position between two can be committed.
+
+mod encoding;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,8 +13,6 @@ use std::sync::Arc;
 use leafsign_protocol::{Epoch, LogPosition, is_mutant};
 use serde::{Deserialize, Serialize};
 
-/// Each gap adds up to 90 bytes to every write of a record. The earliest one is removed first.
-const MAX_GAP_COUNT: usize = 64;
 /// A restart skips one term per millisecond (R3), and a failed campaign only one. A gap for the latter
 /// would add a write of the records to an ordinary failover.
 const MIN_SKIPPED_TERM_COUNT: u64 = 64;
@@ -22,7 +24,7 @@ pub struct CommitGap {
     start: LogPosition,
 }
 
-#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub struct CommitGaps(Arc<BTreeSet<CommitGap>>);
 
 /// The gaps in a store record.
@@ -64,17 +66,14 @@ impl CommitGaps {
         let is_inside = |gap: &CommitGap| {
             gap.start < position && position < gap.end && gap.get_generation() == generation
         };
-        self.0.iter().any(is_inside) && !is_mutant!(IgnoresCommitGaps)
+        let mut later_gaps = self.0.range(CommitGap { end: position, start: position }..);
+        later_gaps.any(is_inside) && !is_mutant!(IgnoresCommitGaps)
     }
 
     pub fn add_gaps(&mut self, gaps: impl IntoIterator<Item = CommitGap>) {
         for gap in gaps {
             if !self.0.contains(&gap) {
-                let set = Arc::make_mut(&mut self.0);
-                set.insert(gap);
-                if set.len() > MAX_GAP_COUNT {
-                    set.pop_first();
-                }
+                Arc::make_mut(&mut self.0).insert(gap);
             }
         }
     }
@@ -89,8 +88,7 @@ impl CommitGaps {
 impl RecordedGaps {
     /// Returns the gaps that hold. `started_epoch` has an entry, so its claim was complete.
     pub fn list_gaps(&self, started_epoch: Option<Epoch>) -> impl Iterator<Item = CommitGap> {
-        let claimed = self.claimed.filter(|gap| Some(gap.end.term.epoch) == started_epoch);
-        self.confirmed.0.iter().copied().chain(claimed)
+        self.confirmed.0.iter().copied().chain(self.find_claimed_gap(started_epoch))
     }
 
     /// Returns what the leader of `epoch` writes over `stored`.
@@ -105,8 +103,16 @@ impl RecordedGaps {
 
     fn merge_stored(&self, stored: &Self, started_epoch: Option<Epoch>) -> Self {
         let mut merged = self.clone();
-        merged.confirmed.add_gaps(stored.list_gaps(started_epoch));
+        // Nearly every write finds equal sets, which need no lookup per gap.
+        if self.confirmed != stored.confirmed {
+            merged.confirmed.add_gaps(stored.confirmed.0.iter().copied());
+        }
+        merged.confirmed.add_gaps(stored.find_claimed_gap(started_epoch));
         merged
+    }
+
+    fn find_claimed_gap(&self, started_epoch: Option<Epoch>) -> Option<CommitGap> {
+        self.claimed.filter(|gap| Some(gap.end.term.epoch) == started_epoch)
     }
 }
 
@@ -118,7 +124,7 @@ impl From<CommitGaps> for RecordedGaps {
 
 #[cfg(test)]
 mod tests {
-    use leafsign_protocol::Term;
+    use leafsign_protocol::{ReplicaId, Slot, Term, decode, encode};
 
     use super::*;
 
@@ -173,32 +179,58 @@ mod tests {
         assert_eq!(results, [true, false, true, false]);
     }
 
-    #[test]
-    #[should_panic(expected = "known issue: later gaps remove the gap of a rollback")]
-    fn known_issue_keeps_a_gap_through_any_count_of_restarts() {
-        let epoch = Epoch::from_generation(0, 1);
-        let get_first_position = |count: u64| create_position(epoch, 1000 * count, count);
-        let gaps = collect_gaps((0..=MAX_GAP_COUNT as u64).filter_map(|count| {
-            CommitGap::from_entries(get_first_position(count), get_first_position(count + 1))
-        }));
-        assert!(gaps.contains(create_position(epoch, 1000, 2)));
-        assert!(
-            gaps.contains(create_position(epoch, 0, 1)),
-            "known issue: later gaps remove the gap of a rollback"
-        );
+    const RESTART_COUNT: u64 = 10_000;
+
+    /// Returns the first entry after `count` restarts. They are a day and 100,000 entries apart, and three
+    /// replicas lead in turn.
+    fn get_first_position(count: u64) -> LogPosition {
+        let leader = ReplicaId { slot: Slot((count % 3) as u8), nonce: u64::MAX - count % 3 };
+        let epoch = Epoch::from_generation(0, 1_800_000_000_000);
+        LogPosition { leader, ..create_position(epoch, 86_400_000 * count, 100_000 * count) }
     }
 
-    /// A merge that changed a full record each time would write it without end.
+    /// Returns the position `entry_count` entries after [`get_first_position`].
+    fn get_later_position(count: u64, entry_count: u64) -> LogPosition {
+        let first = get_first_position(count);
+        LogPosition { index: first.index + entry_count, ..first }
+    }
+
+    fn collect_restart_gaps(counts: std::ops::Range<u64>) -> CommitGaps {
+        collect_gaps(counts.filter_map(|count| {
+            CommitGap::from_entries(
+                get_later_position(count, 99_999),
+                get_first_position(count + 1),
+            )
+        }))
+    }
+
     #[test]
-    fn merge_keeps_the_latest_gaps_and_converges() {
-        let create_gap = |time_ms| {
-            let [covered, epoch] = [time_ms, time_ms + 1].map(|it| Epoch::from_generation(0, it));
-            CommitGap::from_restore(create_position(covered, 0, 0), epoch)
-        };
-        let count = MAX_GAP_COUNT as u64;
-        let [earlier, later] = [0..count, count..2 * count]
-            .map(|times| RecordedGaps::from(collect_gaps(times.map(create_gap))));
-        assert_eq!(earlier.merge_as_leader(&later, Epoch::default()), later);
-        assert_eq!(later.merge_as_leader(&earlier, Epoch::default()), later);
+    fn keeps_a_gap_through_any_count_of_restarts() {
+        let gaps = collect_restart_gaps(0..RESTART_COUNT);
+        for count in [0, 1, RESTART_COUNT / 2, RESTART_COUNT - 1] {
+            let positions = [0, 99_999, 100_000].map(|it| get_later_position(count, it));
+            assert_eq!(positions.map(|it| gaps.contains(it)), [false, false, true], "gap {count}");
+        }
+    }
+
+    #[test]
+    fn encodes_a_restart_in_12_bytes() {
+        let mut gaps = collect_restart_gaps(0..RESTART_COUNT);
+        let encoded_len = encode(&gaps).len() as u64;
+        assert!(encoded_len <= 12 * RESTART_COUNT + 100, "{encoded_len} bytes");
+        // A restore's gap ends at a lower term number and index, and can start before other gaps.
+        let epoch = Epoch::from_generation(0, 1_900_000_000_000);
+        gaps.add_gaps([CommitGap::from_restore(get_first_position(7), epoch)]);
+        assert_eq!(decode::<CommitGaps>(&encode(&gaps)).unwrap(), gaps);
+    }
+
+    /// A merge that changed a merged record again would write it without end.
+    #[test]
+    fn merge_keeps_every_gap_and_converges() {
+        let [earlier, later, all] =
+            [0..100, 100..200, 0..200].map(|it| RecordedGaps::from(collect_restart_gaps(it)));
+        for (value, stored) in [(&earlier, &later), (&later, &earlier), (&earlier, &all)] {
+            assert_eq!(value.merge_as_leader(stored, Epoch::default()), all);
+        }
     }
 }

@@ -28,6 +28,9 @@ pub struct Bounds {
     pub restores: u8,
     pub head_losses: u8,
     pub rollbacks: u8,
+    pub old_writes: u8,
+    /// Whether a lost mark must seal although its gap was only on disks that a restore has replaced.
+    pub expects_unrecorded_gap: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -42,6 +45,10 @@ pub enum Mutant {
     TrustsUnfinishedClaim,
     /// A head that has replaced a lost one counts toward the majority that holds every commit.
     CountsNewHead,
+    /// A set of gaps keeps only its latest one.
+    RemovesEarlierGaps,
+    /// A set of gaps is replaced by one gap that spans them all.
+    JoinsGaps,
 }
 
 /// Each `stores` is a bit set.
@@ -56,6 +63,10 @@ pub enum Action {
         stores: u8,
     },
     WriteRecord {
+        store: usize,
+    },
+    /// Release 0.5.0 writes the record, and drops its gaps.
+    WriteOldRecord {
         store: usize,
     },
     LoseHead {
@@ -177,6 +188,10 @@ impl Protocol for State {
             let unclaimed = self.attempt.as_ref().filter(|it| it.has_heads);
             let candidates = [
                 (Action::WriteRecord { store }, self.ledger.is_some()),
+                (
+                    Action::WriteOldRecord { store },
+                    self.ledger.is_some() && remaining.old_writes > 0,
+                ),
                 (Action::LoseHead { store }, remaining.head_losses > 0),
                 (Action::ReplaceHead { store }, has_quorum && head.mark.is_none()),
                 (
@@ -212,7 +227,7 @@ impl Protocol for State {
                 // Terms follow the wall clock (R3).
                 let (last, term) = (self.get_ledger().last, u8::MAX - self.remaining.restarts);
                 let position = Position { term, index: last.index + 1, ..last };
-                insert_sorted(&mut self.get_ledger().gaps, (last, position));
+                add_gap(model, &mut self.get_ledger().gaps, (last, position));
                 self.commit_entry(stores, position);
             }
             Action::WriteRecord { store } => {
@@ -221,6 +236,11 @@ impl Protocol for State {
                     let confirmed = self.merge_gaps(model, gaps, store, Some(epoch));
                     self.records[store] = Record { owner: epoch, confirmed, claimed: None };
                 }
+            }
+            Action::WriteOldRecord { store } => {
+                self.remaining.old_writes -= 1;
+                self.records[store] =
+                    Record { owner: self.records[store].owner, ..Record::default() };
             }
             Action::LoseHead { store } => {
                 self.remaining.head_losses -= 1;
@@ -309,7 +329,7 @@ impl State {
         let claimed = claimed.filter(|(_, end)| {
             Some(end.epoch) == started_epoch || model.has_mutant(Mutant::TrustsUnfinishedClaim)
         });
-        confirmed.iter().chain(&claimed).for_each(|gap| insert_sorted(&mut gaps, *gap));
+        confirmed.iter().chain(&claimed).for_each(|gap| add_gap(model, &mut gaps, *gap));
         gaps
     }
 
@@ -337,7 +357,8 @@ impl State {
         // The limit: the disks with the gap of a restart are lost before most records hold it.
         for gap in self.ledger.take().iter().flat_map(|it| &it.gaps).filter(|gap| gap.1.term > 0) {
             let holders = self.records.iter().filter(|record| record.confirmed.contains(gap));
-            self.needs_seal &= is_majority(holders.count(), STORE_COUNT);
+            self.needs_seal &=
+                is_majority(holders.count(), STORE_COUNT) || model.config.expects_unrecorded_gap;
         }
         self.attempt = Some(Attempt { has_heads: true, ..attempt });
     }
@@ -370,9 +391,19 @@ impl State {
         let marked_count = if is_committed { STORE_COUNT } else { 1 };
         list_bits(stores).take(marked_count).for_each(|store| self.heads[store].mark = Some(last));
         if is_committed {
-            claimed_position.into_iter().for_each(|it| insert_sorted(&mut gaps, (it, last)));
+            claimed_position.into_iter().for_each(|it| add_gap(model, &mut gaps, (it, last)));
             self.ledger = Some(Ledger { last, voters: stores, covered_position, gaps });
             self.needs_restart = false;
         }
+    }
+}
+
+fn add_gap(model: &CommitGapsModel, gaps: &mut Vec<Gap>, gap: Gap) {
+    insert_sorted(gaps, gap);
+    let (first, last) = (gaps[0], gaps[gaps.len() - 1]);
+    match model.mutant {
+        Some(Mutant::RemovesEarlierGaps) => *gaps = vec![last],
+        Some(Mutant::JoinsGaps) => *gaps = vec![(first.0, last.1)],
+        _ => {}
     }
 }

@@ -17,6 +17,7 @@
 //! - [`store_changes`]: The same while the stores change by joint majorities.
 //! - [`generations`]: A recovery without the stores reuses no leaf, whatever the old cluster does.
 //! - [`commit_gaps`]: No later restore hides a lost mark, and no gap seals an intact ledger.
+//! - [`unread_stores`]: A generation suspects the keys of a seal whose store returns, and no later key.
 //! - [`migration`]: No old release answers an entry that the migrated log lacks.
 //! - [`liveness`]: After a crash of every process, an intact majority resumes without a restore.
 //! - [`leases`]: The promises hold for any decision of the leader, and for cloned signers.
@@ -51,6 +52,7 @@ pub mod resumed_attempts;
 mod search;
 pub mod skip_cost;
 pub mod store_changes;
+pub mod unread_stores;
 pub mod witnesses;
 
 pub use self::protocol::{Model, Protocol};

@@ -23,6 +23,7 @@ mod regions;
 mod resumed_attempts;
 mod skip_cost;
 mod store_changes;
+mod unread_stores;
 mod witnesses;
 
 use std::collections::BTreeMap;

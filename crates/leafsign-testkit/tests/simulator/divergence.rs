@@ -502,6 +502,22 @@ fn seals_for_a_mark_that_a_restore_or_an_election_has_jumped_over() {
     assert!(!is_sealed, "the second restore covers the mark without its gap");
 }
 
+/// The gap with the lost mark is the earliest of 66.
+#[test]
+fn seals_for_a_mark_that_was_jumped_over_before_many_restarts() {
+    run_to_result(|world| {
+        let snapshot_ms = roll_back(world, false, 240_000)?;
+        let return_ms = snapshot_ms + LOST_HISTORY_MS + 240_000;
+        recover_nothing_lost(world)?;
+        restart_replicas(world, 64)?;
+        restore_shared_backup(world)?;
+        assert!(world.now_ms < return_ms, "the witness returned before the restore");
+        world.run_for(return_ms + 5000 - world.now_ms)?;
+        assert!(world.find_seal().is_some(), "the restore covers the lost mark");
+        Ok(())
+    });
+}
+
 /// The second restore has dropped the only entries that show a signature of `MAIN_KEY` after the rollback.
 #[test]
 fn suspects_a_key_that_only_dropped_histories_have_used() {
