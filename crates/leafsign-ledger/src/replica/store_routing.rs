@@ -19,7 +19,9 @@ impl Replica {
         let header = &self.summary.header;
         let log_epoch = self.raft.get_log().get_last_ballot().term.epoch;
         self.stores.set_log_epoch(log_epoch);
-        let is_replaced = log_epoch > header.epoch || self.has_peer_with_later_stores();
+        let has_leader = self.raft.get_leader(self.now.monotonic).is_some();
+        let started_epoch = self.stores.update_started_epoch(self.raft.get_vote(), has_leader);
+        let is_replaced = started_epoch > header.epoch || self.has_peer_with_later_stores();
         self.stores.set_placement(self.summary.placement.as_ref(), is_replaced);
         let (now, members) = (self.now.monotonic, self.raft.get_log().get_members());
         let has_spare_vote = self.has_spare_vote();

@@ -27,6 +27,8 @@ pub struct Stores {
     origin: Option<Epoch>,
     /// Of the log's last entry.
     log_epoch: Epoch,
+    /// The epoch of the latest leader that this process has heard.
+    leader_epoch: Epoch,
     /// `None` while the configured stores apply.
     placement: Option<Arc<StorePlacement>>,
     has_other_configuration: bool,
@@ -55,6 +57,7 @@ impl Stores {
             quiet_period,
             origin: None,
             log_epoch: Epoch::default(),
+            leader_epoch: Epoch::default(),
             placement: None,
             has_other_configuration: false,
             records: RecordSet::from_urls(&configured.record_urls),
@@ -106,6 +109,14 @@ impl Stores {
             self.head.request_read(&self.objects);
             self.select_records();
         }
+    }
+
+    /// Returns the latest epoch that is known to have started. A catch-up can install a state from before
+    /// the leader's epoch, so the log alone does not show it.
+    pub fn update_started_epoch(&mut self, vote: Ballot, has_leader: bool) -> Epoch {
+        let vote_epoch = vote.term.epoch;
+        self.leader_epoch = if has_leader { vote_epoch } else { self.leader_epoch.min(vote_epoch) };
+        self.log_epoch.max(self.leader_epoch)
     }
 
     /// Follows the applied state. `is_replaced` says that a later epoch has started, whose heads are

@@ -487,3 +487,25 @@ fn replica_with_a_head_of_a_later_generation_does_not_follow_the_replaced_one() 
         Ok(())
     });
 }
+
+/// The backup names the stores of generation 0, whose heads still answer. A follower that adopted one of
+/// those would count as restarted, and the two replicas with a head would be no quorum.
+#[test]
+fn restores_a_backup_of_an_earlier_generation_while_a_store_is_down() {
+    for backup_count in [1, 3] {
+        assert_passes(&create_settings(), |world| {
+            replace_disks(world, 2, 0)?;
+            start_generation_and_sign(world)?;
+            drop_frames_in_flight(world)?;
+            let slots = world.list_slots();
+            isolate(world, vec![NodeId::Store(5)], 600_000);
+            world.inject_fault(Fault::EraseDisks(list_replicas(world)));
+            let slots = slots[..backup_count].to_vec();
+            world.inject_fault(Fault::RestoreBackup { slots, backup: 0 });
+            world.run_for(8000)?;
+            restore_on_intact_stores(world)?.expect("most stores of generation 1 answer");
+            world.run_for(UNSEAL_NOTICE_MS)?;
+            keep_signing(world, 1000)
+        });
+    }
+}
