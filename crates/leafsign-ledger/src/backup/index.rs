@@ -18,6 +18,8 @@ use crate::storage::{
 /// It sorts before the records, so that the runs of a continuous backup list none of these objects.
 const PREFIX: &str = "access-";
 const LIST_NAME: &str = "access-list";
+/// Exists from before the first part until the first list, so that parts without either show a lost list.
+const UNFINISHED_NAME: &str = "access-unfinished";
 const FORMAT_VERSION: u32 = 1;
 /// A shorter run is soon merged, and a restore indexes its records again in seconds.
 const MIN_RUN_SEGMENT_COUNT: u64 = 4;
@@ -42,7 +44,7 @@ pub struct IndexCopy {
     stored: Option<StoredIndex>,
     /// With the file's ID.
     parts: BTreeMap<(u64, u64), IndexPart>,
-    /// What interrupted writes have left.
+    /// What interrupted writes have left, and [`UNFINISHED_NAME`].
     other_names: Vec<String>,
     /// The calls of [`Backup::check_next_index_object`].
     check_count: usize,
@@ -103,7 +105,9 @@ impl Backup {
         for name in self.store.list_objects("")? {
             match IndexPart::parse_name(&name) {
                 Some((file_id, part)) => _ = copy.parts.insert((file_id, part.range.start), part),
-                None if name.starts_with(PREFIX) && name.ends_with(".tmp") => {
+                None if name == UNFINISHED_NAME
+                    || (name.starts_with(PREFIX) && name.ends_with(".tmp")) =>
+                {
                     copy.other_names.push(name)
                 }
                 None => {}
@@ -158,6 +162,10 @@ impl Backup {
         bytes: Vec<u8>,
     ) -> Result<()> {
         assert_eq!(bytes.len() as u64, range.end - range.start, "the part is incomplete");
+        if copy.stored.is_none() && !copy.other_names.iter().any(|name| name == UNFINISHED_NAME) {
+            self.store.write_object(UNFINISHED_NAME, Vec::new())?;
+            copy.other_names.push(UNFINISHED_NAME.into());
+        }
         let part = IndexPart { range, hash: compute_hash(&bytes) };
         self.store.write_object(&part.format_name(file_id), bytes)?;
         copy.parts.insert((file_id, part.range.start), part);
@@ -186,9 +194,12 @@ impl Backup {
     }
 
     /// Returns the names of the index's parts that are missing or differ from their hashes, and a pattern
-    /// for the parts of each file that was already damaged on the replica.
+    /// for the parts of each file that was already damaged on the replica. If the list is lost, it returns
+    /// the name of the list.
     pub fn list_damaged_index_parts(&self) -> Result<BTreeSet<String>> {
-        let index = StoredIndex::read_list(&*self.store)?.unwrap_or_default();
+        let Some(index) = StoredIndex::read_list(&*self.store)? else {
+            return Ok(self.is_index_list_lost()?.then(|| LIST_NAME.into()).into_iter().collect());
+        };
         let (mut names, mut missing_names) = (BTreeSet::new(), BTreeSet::new());
         for ListedFile { id, name: file_name, .. } in &index.listing.files {
             let mut verifier = Some(IndexFileVerifier::new(file_name));
@@ -211,6 +222,14 @@ impl Backup {
         let latest = StoredIndex::read_list(&*self.store)?.unwrap_or_default();
         names.extend(latest.list_part_names().filter(|name| missing_names.contains(name)));
         Ok(names)
+    }
+
+    fn is_index_list_lost(&self) -> Result<bool> {
+        let names = self.store.list_objects("")?;
+        // A live backup writes the list before it removes `UNFINISHED_NAME`, so the list is read last.
+        Ok(names.iter().any(|name| name == LIST_NAME || IndexPart::parse_name(name).is_some())
+            && self.store.read_object(UNFINISHED_NAME, None)?.is_none()
+            && StoredIndex::read_list(&*self.store)?.is_none())
     }
 
     /// The outline has its own parts, since a restore reads those of all files first.

@@ -4,6 +4,7 @@
 //! Restore points share pieces. Seeds are only wrapped. docs/internals/storage.md describes the format.
 
 mod checkpoint;
+mod concurrent_writers;
 mod damaged_pieces;
 mod history;
 mod index;
@@ -262,7 +263,7 @@ impl Backup {
     }
 
     /// Makes `checkpoint` the latest restore point, and returns its number. Its archive must have
-    /// been appended.
+    /// been appended. It fails if another writer has added a restore point since the backup was opened.
     pub fn commit_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<u64> {
         let Checkpoint { mark, wall_time_ms, archive_len, .. } = *checkpoint;
         if !checkpoint.contains_base || archive_len != self.get_archive_len() {
@@ -296,6 +297,7 @@ impl Backup {
         // Last: the manifest commits the restore point.
         let (name, bytes) = restore_point.encode_manifest();
         self.write_object(name.clone(), bytes)?;
+        self.confirm_manifest(&name)?;
         self.restore_points.insert(name, restore_point);
         self.copied_mark = None;
         Ok(number)

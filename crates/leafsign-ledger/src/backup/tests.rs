@@ -1,3 +1,4 @@
+mod concurrent_writers;
 mod damaged_pieces;
 mod index;
 mod long_runs;

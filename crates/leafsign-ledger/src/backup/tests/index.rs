@@ -30,6 +30,12 @@ fn create_archive(disk: &MemoryFileSystem) -> Archive {
 
 fn copy_index(archive: &Archive) -> Backup {
     let backup = Backup { segment_len: PART_LEN, ..open_backup(&MemoryFileSystem::new()).unwrap() };
+    let (mut copy, listing) = write_index_parts(&backup, archive);
+    backup.commit_index_copy(&mut copy, listing).unwrap();
+    backup
+}
+
+fn write_index_parts(backup: &Backup, archive: &Archive) -> (IndexCopy, IndexListing) {
     let read_history = |request| archive.create_reader().read_history(&request).unwrap();
     let (mark, end) = (Mark::default(), archive.len());
     let listing: IndexListing =
@@ -39,8 +45,28 @@ fn copy_index(archive: &Archive) -> Backup {
         let bytes = read_history(HistoryRequest::IndexBytes(vec![part.clone()]));
         backup.write_index_part(&mut copy, part, bytes).unwrap();
     }
-    backup.commit_index_copy(&mut copy, listing).unwrap();
-    backup
+    (copy, listing)
+}
+
+#[test]
+fn reports_a_lost_list_but_no_unfinished_first_copy() {
+    let archive = create_archive(&MemoryFileSystem::new());
+    let backup = Backup { segment_len: PART_LEN, ..open_backup(&MemoryFileSystem::new()).unwrap() };
+    let list_damage = || Vec::from_iter(backup.list_damaged_index_parts().unwrap());
+    assert_eq!(list_damage(), [""; 0]);
+    write_index_parts(&backup, &archive);
+    assert_eq!(list_damage(), [""; 0]);
+    // Each pass is another process, which finishes the copy or writes its list again.
+    for damaged_bytes in [None, Some(vec![0; 100]), None] {
+        let (mut copy, listing) = write_index_parts(&backup, &archive);
+        backup.commit_index_copy(&mut copy, listing).unwrap();
+        assert_eq!(list_damage(), [""; 0]);
+        match damaged_bytes {
+            Some(bytes) => backup.store.write_object("access-list", bytes).unwrap(),
+            None => backup.store.remove_object("access-list").unwrap(),
+        }
+        assert_eq!(list_damage(), ["access-list"]);
+    }
 }
 
 #[test]

@@ -111,8 +111,10 @@ struct BackupJob<'a> {
     unfinished_copy: Option<UnfinishedCopy>,
     index_upload: IndexUpload,
     scrub_position: ScrubPass,
-    /// What the last attempt has found outside the scrub.
+    /// What the last attempt has found outside the scrub, or in it if `is_scrubbed`.
     known_damage: Damage,
+    /// Whether an attempt of a single backup has read every object, and has failed only in its commit.
+    is_scrubbed: bool,
     failed_slot: Option<Slot>,
     /// The time that the next run's scrub must make up for.
     scrub_seconds: u64,
@@ -140,6 +142,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
             false => ScrubPass::default(),
         },
         known_damage: Damage::default(),
+        is_scrubbed: false,
         failed_slot: None,
         scrub_seconds: if args.continuous { args.interval.into() } else { SCRUB_STEP_SECONDS },
     };
@@ -288,7 +291,12 @@ impl BackupJob<'_> {
             let reply = source.fetch_chunk(request).await.map_err(BackupError::Transient)?;
             self.access_backup(|backup| backup.write_slice(slice, &reply))?;
         }
-        let number = self.access_backup(|backup| backup.commit_checkpoint(&checkpoint))?;
+        let result = self.access_backup(|backup| backup.commit_checkpoint(&checkpoint));
+        // Another writer can commit during every scrub, so the next attempt must be short.
+        if result.is_err() && !self.args.continuous {
+            (self.known_damage, self.is_scrubbed) = (damage.clone(), true);
+        }
+        let number = result?;
         self.known_damage = self.access_backup(|backup| Ok(backup.take_damage()))?;
         if let Some(piece) = self.known_damage.pieces.first() {
             let name = piece.get_name();
@@ -304,7 +312,7 @@ impl BackupJob<'_> {
             );
         }
         self.scrub_position = scrub_position;
-        // A bucket has no lock, so another writer may have removed an object.
+        // A writer of release 0.5.0 ignores the others in a bucket, and may have removed an object.
         self.open_backup()?;
         self.access_backup(|backup| backup.select_restore_point(Some(number)).map(drop))?;
 
@@ -360,9 +368,10 @@ impl BackupJob<'_> {
     async fn scrub_backup(&self) -> Result<(Damage, ScrubPass), BackupError> {
         let (mut damage, mut position) = (self.known_damage.clone(), self.scrub_position.clone());
         loop {
-            let seconds = self.scrub_seconds;
+            // Without any time, the scrub still finds the missing objects.
+            let seconds = if self.is_scrubbed { 0 } else { self.scrub_seconds };
             self.access_backup(|backup| backup.scrub_objects(&mut position, seconds, &mut damage))?;
-            if self.args.continuous || position.is_finished() {
+            if self.args.continuous || self.is_scrubbed || position.is_finished() {
                 return Ok((damage, position));
             }
             tokio::task::yield_now().await;

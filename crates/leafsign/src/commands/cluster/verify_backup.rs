@@ -67,7 +67,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     let damaged_parts = backup.list_damaged_index_parts().with_context(|| location.to_string())?;
     if let Some(name) = damaged_parts.first() {
         bail!(
-            "restore point {number} of {location} is intact, but {} parts of the copy of the index are \
+            "restore point {number} of {location} is intact, but {} objects of the copy of the index are \
              damaged or missing, such as {name}; delete the damaged ones, and start `leafsign cluster backup` again",
             damaged_parts.len()
         );
