@@ -8,7 +8,7 @@ use leafsign_protocol::signer::Readiness;
 use leafsign_transport::VERSION_MISMATCH;
 
 use super::ReplicaRow;
-use super::advice::{is_voting, list_voter_slots};
+use super::advice::{find_serving_generation, is_voting, list_voter_slots};
 
 /// The status warns of a disk that will be full within this time.
 const FORECAST_SECONDS: u64 = 12 * 3600;
@@ -18,6 +18,14 @@ fn forecast_full_disk(space: DiskSpace) -> Option<u64> {
     let seconds =
         space.free_bytes.checked_sub(space.min_free_bytes)?.checked_div(space.growth_rate)?;
     (seconds < FORECAST_SECONDS).then_some(seconds)
+}
+
+/// Returns whether the configuration of `status` differs from the stores of the serving ledger. The log on
+/// a disk of another generation names that generation's stores, and shows nothing about the configuration.
+fn has_other_stores(status: &ReplicaStatus, statuses: &[&ReplicaStatus]) -> bool {
+    let generations = status.generation.0.zip(find_serving_generation(statuses));
+    status.head.0.as_ref().is_some_and(|head| head.has_other_configuration)
+        && generations.is_none_or(|(own, serving)| own.current == serving)
 }
 
 pub fn list_warnings(
@@ -53,7 +61,7 @@ pub fn list_warnings(
                 seconds / 60
             ));
         }
-        if status.head.0.as_ref().is_some_and(|head| head.has_other_configuration) {
+        if has_other_stores(status, statuses) {
             warnings.push(format!(
                 "the configuration of {slot} names other stores than the ledger uses, which a restore would \
                  rely on. Run `leafsign cluster move-stores`, or copy its whole directory from the latest \
@@ -156,7 +164,35 @@ fn list_clock_warnings(statuses: &[&ReplicaStatus]) -> Vec<String> {
 
 #[cfg(test)]
 mod tests {
+    use leafsign_protocol::operator::{GenerationStatus, HeadStatus};
+
+    use super::super::ClusterStatus;
+    use super::super::tests::create_row;
     use super::*;
+
+    #[test]
+    fn advises_no_move_of_the_stores_for_a_disk_of_another_generation() {
+        let results = [0, 1].map(|generation| {
+            let rows = [generation, 0, 0].into_iter().zip(0..).map(|(current, slot)| {
+                create_row(slot, |status| {
+                    let (origin, highest, lacks_sectors_backup) =
+                        (Default::default(), current, false);
+                    status.generation.0 =
+                        Some(GenerationStatus { origin, current, highest, lacks_sectors_backup });
+                    if slot == 0 {
+                        status.readiness = Readiness::NotReady;
+                        status.head.0 = Some(HeadStatus {
+                            has_other_configuration: true,
+                            ..Default::default()
+                        });
+                    }
+                })
+            });
+            let warnings = ClusterStatus::combine(rows.collect()).warnings;
+            warnings.iter().any(|warning| warning.contains("names other stores"))
+        });
+        assert_eq!(results, [true, false]);
+    }
 
     #[test]
     fn forecasts_only_a_disk_that_fills_soon() {
