@@ -22,4 +22,7 @@ A group that runs alone is cut at the last known leaf, since a signer can reorde
 
 **What remains.** Another job can spend the last leaves between two reads. The later lines that were in flight then have leaves and no output.
 
-**Tests.** `sign_batch_order::*`, which all four fail on the binary of 0.5.0, and the unit tests of `leaf_budget.rs`.
+**A gap in that fix.** A later model-made test found that a group which ran alone started uncut if no leaf was known. That held for every first group, and once replays had used up the count. With 158 leaves and 250 lines, a pause of the leader left 1 to 30 lines in 9 of 28 trials. A refused fifth line did it every time.
+Such a group now waits for a read, and fails if that times out. It starts uncut only if it has one line, or if the read has just found no leaf or was refused. So every batch of several lines starts two round trips later, also in Python. With `n` leaves left, replays advance by only `n` lines per read.
+
+**Tests.** `sign_batch_order::*`, of which the first four fail on the binary of 0.5.0, and the unit tests of `leaf_budget.rs`.

@@ -19,6 +19,8 @@ pub(crate) struct LeafBudget {
     /// The start of the latest read, and the count of the requests that had finished by then.
     latest_read: Option<(Instant, u64)>,
     is_reading: bool,
+    /// Until then a group may start alone without any known leaf: the latest read found none, or was refused.
+    uncut_until: Option<Instant>,
     is_unlimited: bool,
 }
 
@@ -29,14 +31,15 @@ impl LeafBudget {
 
     /// Returns how many of the next `count` requests may start beside `running_count` earlier ones.
     ///
-    /// Requests that start alone need no budget. They stop at the last known leaf, since a signer can
-    /// reorder the requests that it defers.
-    pub fn count_admitted(&self, count: u64, running_count: u64) -> u64 {
+    /// Requests that start alone stop at the last known leaf, since a signer can reorder the requests that
+    /// it defers, and a refused one leaves its leaf to a later one. If no leaf is known, they wait for a read.
+    pub fn count_admitted(&self, now: Instant, count: u64, running_count: u64) -> u64 {
         let leaf_count = self.leaf_end.saturating_sub(self.started_count);
         match running_count {
+            _ if self.is_unlimited => count,
             0 if leaf_count > 0 => count.min(leaf_count),
-            0 => count,
-            _ if self.is_unlimited || self.started_count + count <= self.concurrent_end => count,
+            0 if count == 1 || self.uncut_until.is_some_and(|time| now < time) => count,
+            _ if self.started_count + count <= self.concurrent_end => count,
             _ => 0,
         }
     }
@@ -48,6 +51,8 @@ impl LeafBudget {
     /// Returns whether the caller must read the count of usable leaves, and call [`Self::finish_read`].
     pub fn start_read(&mut self, now: Instant, is_waiting: bool, running_count: u64) -> bool {
         let is_due = match self.latest_read {
+            // Nothing else can advance.
+            _ if is_waiting && running_count == 0 => true,
             Some((time, _)) => now >= time + READ_INTERVALS[usize::from(!is_waiting)],
             None => is_waiting,
         };
@@ -59,10 +64,14 @@ impl LeafBudget {
         true
     }
 
-    /// A failed read has no `leaf_count`, and keeps the earlier budget.
-    pub fn finish_read(&mut self, leaf_count: Option<u64>) {
+    /// A failed read keeps the earlier budget.
+    pub fn finish_read(&mut self, now: Instant, result: &Result<u64, Error>) {
         self.is_reading = false;
-        if let Some(((_, finished_count), leaf_count)) = self.latest_read.zip(leaf_count) {
+        // A signer of release 0.4.0 refuses the read, and a gateway may. Other causes refuse the requests too.
+        self.uncut_until =
+            matches!(result, Ok(0) | Err(Error::Refused(_) | Error::InvalidReply(_)))
+                .then(|| now + READ_INTERVALS[0]);
+        if let (Some((_, finished_count)), &Ok(leaf_count)) = (self.latest_read, result) {
             self.leaf_end = finished_count.saturating_add(leaf_count);
             // The other half is for whoever else signs before the next read.
             self.concurrent_end = finished_count + leaf_count / 2;
@@ -91,32 +100,40 @@ mod tests {
     #[test]
     fn runs_concurrently_only_within_half_of_the_known_leaves() {
         let (mut budget, now) = (LeafBudget::default(), Instant::now());
-        assert_eq!(budget.count_admitted(250, 0), 250);
-        assert!(!budget.start_read(now, false, 0), "a single group needs no read");
-        budget.record_start(250);
-        assert_eq!(budget.count_admitted(250, 250), 0);
+        assert_eq!(budget.count_admitted(now, 1, 0), 1);
+        assert!(!budget.start_read(now, false, 0), "a single request needs no read");
+        assert_eq!(budget.count_admitted(now, 250, 0), 0);
 
-        assert!(budget.start_read(now, true, 250) && !budget.start_read(now, true, 250));
-        budget.finish_read(Some(1100));
-        assert_eq!(budget.count_admitted(250, 250), 250);
+        assert!(budget.start_read(now, true, 0) && !budget.start_read(now, true, 0));
+        budget.finish_read(now, &Ok(1100));
         budget.record_start(250);
-        assert_eq!(budget.count_admitted(250, 250), 0);
+        assert_eq!(budget.count_admitted(now, 250, 250), 250);
+        budget.record_start(250);
+        assert_eq!(budget.count_admitted(now, 250, 250), 0);
         budget.record_start(500);
-        assert_eq!(budget.count_admitted(250, 0), 100);
+        assert_eq!(budget.count_admitted(now, 250, 0), 100);
         // The requests may have been retries, which spend nothing.
         budget.record_start(100);
-        assert_eq!(budget.count_admitted(250, 0), 250);
+        for (leaf_count, expected_count) in [(7, 7), (0, 250)] {
+            assert_eq!(budget.count_admitted(now, 250, 0), 0);
+            assert!(budget.start_read(now, true, 0));
+            budget.finish_read(now, &Ok(leaf_count));
+            assert_eq!(budget.count_admitted(now, 250, 0), expected_count);
+            budget.record_start(expected_count);
+        }
+        assert_eq!(budget.count_admitted(now + READ_INTERVALS[0], 250, 0), 0);
     }
 
     #[test]
     fn reads_again_after_a_failure_and_keeps_its_budget() {
         let (mut budget, now) = (LeafBudget::default(), Instant::now());
         assert!(budget.start_read(now, true, 0));
-        budget.finish_read(Some(1000));
+        budget.finish_read(now, &Ok(1000));
         assert!(!budget.start_read(now + READ_INTERVALS[0], false, 0));
         assert!(budget.start_read(now + READ_INTERVALS[1], false, 0));
-        budget.finish_read(None);
-        assert_eq!(budget.count_admitted(250, 250), 250);
-        assert!(budget.start_read(now + READ_INTERVALS[1] + READ_INTERVALS[0], true, 0));
+        budget.finish_read(now, &Err(Error::InvalidReply(String::new())));
+        assert_eq!(budget.count_admitted(now, 250, 250), 250);
+        budget.record_start(250);
+        assert!(budget.start_read(now + READ_INTERVALS[1] + READ_INTERVALS[0], true, 250));
     }
 }

@@ -56,7 +56,7 @@ pub struct BatchPipeline {
     running_ids: HashMap<String, (Bytes, usize)>,
     budget: LeafBudget,
     /// Holds at most one read of the usable leaves.
-    budget_reads: JoinSet<Option<u64>>,
+    budget_reads: JoinSet<Result<u64, Error>>,
     /// One per started group, from `first_group_index`; `None` while it runs.
     results: VecDeque<Option<GroupResults>>,
     first_group_index: usize,
@@ -164,19 +164,50 @@ impl BatchPipeline {
     }
 
     /// Waits until a group ends or may start, and returns the verified results that are next in order, which
-    /// may be none. Returns `None` if no group is running. A cancelled call loses no result.
+    /// may be none. Returns `None` if no group is left. A cancelled call loses no result.
     pub async fn take_results(&mut self) -> Option<GroupResults> {
-        let finished = tokio::select! {
+        if self.running_groups.is_empty() && self.queued_groups.is_empty() {
+            return None;
+        }
+        tokio::select! {
             biased;
-            Some(read) = self.budget_reads.join_next(), if !self.running_groups.is_empty() => {
-                self.budget.finish_read(read.expect("the read neither panics nor is aborted"));
-                self.start_groups();
-                return Some(Vec::new());
+            Some(read) = self.budget_reads.join_next() => {
+                self.finish_budget_read(read.expect("the read neither panics nor is aborted"));
             }
-            finished = self.running_groups.join_next() => finished?,
+            Some(finished) = self.running_groups.join_next() => {
+                self.finish_group(finished.expect("signing neither panics nor is aborted"));
+            }
+        }
+        self.start_groups();
+
+        let mut results = Vec::new();
+        while let Some(group_results) = self.results.pop_front_if(|results| results.is_some()) {
+            results.extend(group_results.into_iter().flatten());
+            self.first_group_index += 1;
+        }
+        self.pending_count -= results.len();
+        self.taken_count += results.len();
+        Some(results)
+    }
+
+    /// A group that needs the read fails with it, since it could take an earlier request's leaf.
+    fn finish_budget_read(&mut self, result: Result<u64, Error>) {
+        let now = Instant::now();
+        self.budget.finish_read(now, &result);
+        let is_blocked = |(group, _): &mut (Group, Client)| {
+            self.running_count == 0
+                && self.budget.count_admitted(now, group.requests.len() as u64, 0) == 0
         };
+        if let Err(error) = result
+            && let Some((group, _)) = self.queued_groups.pop_front_if(is_blocked)
+        {
+            self.results.push_back(Some(vec![Err(error); group.requests.len()]));
+        }
+    }
+
+    fn finish_group(&mut self, finished: FinishedGroup) {
         let FinishedGroup { group_index, endpoint_index, permit, transfer, request_ids, results } =
-            finished.expect("signing neither panics nor is aborted");
+            finished;
         self.running_count -= results.len() as u64;
         for request_id in request_ids {
             let Entry::Occupied(mut entry) = self.running_ids.entry(request_id) else { continue };
@@ -193,16 +224,6 @@ impl BatchPipeline {
         }
         self.link_window.finish_transfer(now, transfer, is_successful);
         self.results[group_index - self.first_group_index] = Some(results);
-        self.start_groups();
-
-        let mut results = Vec::new();
-        while let Some(group_results) = self.results.pop_front_if(|results| results.is_some()) {
-            results.extend(group_results.into_iter().flatten());
-            self.first_group_index += 1;
-        }
-        self.pending_count -= results.len();
-        self.taken_count += results.len();
-        Some(results)
     }
 
     fn start_groups(&mut self) {
@@ -271,11 +292,11 @@ impl BatchPipeline {
     /// Returns whether the first queued group may start, and splits it if only a part may.
     fn admit_next_group(&mut self, now: Instant) -> bool {
         let Some((group, client)) = self.queued_groups.front_mut() else { return false };
-        let count = self.budget.count_admitted(group.requests.len() as u64, self.running_count);
+        let count =
+            self.budget.count_admitted(now, group.requests.len() as u64, self.running_count);
         if self.budget.start_read(now, count == 0, self.running_count) {
             let (client, key) = (client.clone(), self.key.clone());
-            self.budget_reads
-                .spawn(async move { fetch_usable_leaf_count(&client, &key).await.ok() });
+            self.budget_reads.spawn(async move { fetch_usable_leaf_count(&client, &key).await });
         }
         let has_conflict = |(request_id, message): (&String, &Bytes)| {
             self.running_ids.get(request_id).is_some_and(|(running, _)| running != message)

@@ -74,3 +74,29 @@ fn first_line_keeps_a_request_id_that_a_later_group_repeats() {
         fixture.assert_failure(&command, 1, "cannot sign line 501 of");
     }
 }
+
+#[test]
+fn corrected_line_still_has_its_leaf_in_the_first_group_and_after_replays() {
+    const LEAF_COUNT: usize = 158;
+    let fixture = start_cluster();
+    for (team, replay_count) in [("first", 0), ("second", 500)] {
+        let first_id = replay_count * 10;
+        let quota = replay_count + LEAF_COUNT;
+        fixture.run_shell(&format!(
+            "leafsign team create {team} --key key --leaf-quota {quota}; leafsign token create {team} > token"
+        ));
+        let prepare_command = |line_count, wrong_index| {
+            let get_id =
+                |index| first_id + if Some(index) == wrong_index { index - 1 } else { index };
+            let lines = (0..line_count).map(|index| (get_id(index), index));
+            format!("LEAFSIGN_TOKEN=$(cat token) {}", prepare_batch(&fixture, "key", lines))
+        };
+        fixture.run_shell(&prepare_command(replay_count, None));
+        for (wrong_index, line_number) in
+            [(Some(replay_count + 4), replay_count + 5), (None, quota + 1)]
+        {
+            let command = prepare_command(replay_count + 250, wrong_index);
+            fixture.assert_failure(&command, 1, &format!("cannot sign line {line_number} of"));
+        }
+    }
+}
