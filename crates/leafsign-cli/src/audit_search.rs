@@ -3,19 +3,20 @@
 use std::collections::VecDeque;
 use std::path::Path;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use clap::ValueEnum;
 use leafsign_client::{Client, Error, Message};
 use leafsign_lms::{HssPublicKey, HssSignature, verify_hss};
 use leafsign_pkix::{SignedDocument, create_signed_attributes};
 use leafsign_protocol::admin::KeyStatus;
-use leafsign_protocol::audit::{AuditGap, AuditPage, AuditQuery, AuditRecord};
+use leafsign_protocol::audit::{AuditGap, AuditHistory, AuditPage, AuditQuery, AuditRecord};
 use leafsign_protocol::{KeyLeafIndex, MessageDigest};
 use rayon::prelude::*;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
+use crate::caliptra::Bundle;
 use crate::formats::{
     Prehash, convert_signature_to_hss, has_valid_certificates, open_message_file, parse_signature,
 };
@@ -32,6 +33,8 @@ pub struct SearchedFile {
     digests: Vec<Bytes>,
     /// The message of a file that is exactly one certificate or request.
     signed_part: Option<Bytes>,
+    /// What to search for instead, if only a part of the file has a signature in it.
+    pub advice: Option<&'static str>,
 }
 
 /// The leaf that a signature names.
@@ -44,6 +47,8 @@ pub struct SignedLeaf {
 pub struct MergedRecords {
     searches: Vec<(PagePipeline<AuditPage>, VecDeque<AuditRecord>)>,
     gaps: Vec<AuditGap>,
+    /// Of the first page that had one. Only an admin's pages do.
+    history: Option<AuditHistory>,
 }
 
 /// The pages of one query. While a task fetches one, other threads decode and convert earlier ones.
@@ -64,7 +69,16 @@ impl SearchedFile {
             content.read_chunks(|chunk| bytes.extend_from_slice(chunk))?;
         }
         let signed_part = split_document(&bytes).map(|(signed_part, _)| signed_part.into());
-        Ok(Self { content, digests, signed_part })
+        let advice = if signed_part.is_none() && !SignedDocument::parse_file(&bytes).is_empty() {
+            Some(
+                "the file has a certificate or a request beside other text: to find that one, save it by itself",
+            )
+        } else {
+            Bundle::parse(bytes).is_ok().then_some(
+                "the file is a Caliptra bundle: to find a signature in it, pass the output of `caliptra header`",
+            )
+        };
+        Ok(Self { content, digests, signed_part, advice })
     }
 
     /// Returns every `digest` that a record of this file can have.
@@ -186,7 +200,11 @@ impl MergedRecords {
     pub fn new(client: &Client, queries: Vec<AuditQuery>) -> Self {
         let start_search =
             |query| (PagePipeline::start(client, query, |page| page), VecDeque::new());
-        Self { searches: queries.into_iter().map(start_search).collect(), gaps: Vec::new() }
+        Self {
+            searches: queries.into_iter().map(start_search).collect(),
+            gaps: Vec::new(),
+            history: None,
+        }
     }
 
     /// Returns the lost records that the fetched pages have passed, and that may have matched.
@@ -197,16 +215,27 @@ impl MergedRecords {
     /// Returns the next records, or none at the end.
     pub async fn fetch_records(&mut self) -> anyhow::Result<Vec<AuditRecord>> {
         let fetches = self.searches.iter_mut().map(async |(pages, records)| {
-            let mut gaps = Vec::new();
+            let (mut gaps, mut histories) = (Vec::new(), Vec::new());
             while records.is_empty()
                 && let Some(page) = pages.receive_page().await?
             {
                 *records = page.records.into();
                 gaps.extend(page.gap);
+                histories.extend(page.history);
             }
-            anyhow::Ok(gaps)
+            anyhow::Ok((gaps, histories))
         });
-        self.gaps.extend(futures_util::future::try_join_all(fetches).await?.concat());
+        for (gaps, histories) in futures_util::future::try_join_all(fetches).await? {
+            self.gaps.extend(gaps);
+            for history in histories {
+                let first = self.history.get_or_insert_with(|| history.clone());
+                // The cursor of an earlier page can be beyond the records that the restore has kept.
+                ensure!(
+                    (&first.origin, &first.restores) == (&history.origin, &history.restores),
+                    "a restore has replaced the ledger's history during the search: run it again"
+                );
+            }
+        }
         self.gaps.sort_unstable_by_key(|gap| gap.offset);
         self.gaps.dedup();
         self.searches.retain(|(_, records)| !records.is_empty());
@@ -225,4 +254,44 @@ impl MergedRecords {
 fn get_time_ms(record: &AuditRecord) -> u64 {
     let (AuditRecord::Binding { time_ms, .. } | AuditRecord::Admin { time_ms, .. }) = record;
     *time_ms
+}
+
+#[cfg(test)]
+mod tests {
+    use leafsign_protocol::audit::{AuditHead, RestoreBoundary};
+
+    use super::*;
+
+    /// Merges one search whose pages are empty, and have these counts of restores or no history.
+    async fn fetch_pages(restore_counts: [Option<usize>; 3]) -> anyhow::Result<Vec<AuditRecord>> {
+        let (sender, receiver) = mpsc::channel(restore_counts.len());
+        for (end_cursor, restore_count) in (0..).zip(restore_counts) {
+            let (epoch, head) = (String::new(), AuditHead::default());
+            let restore = RestoreBoundary { epoch, time_ms: 0, cursor: 0, head };
+            let restores = restore_count.map(|count| vec![restore; count]);
+            let history = restores.map(|restores| AuditHistory {
+                origin: String::new(),
+                end_cursor,
+                restores,
+            });
+            let page = AuditPage {
+                records: Vec::new(),
+                next_cursor: None,
+                head: None,
+                gap: None,
+                history,
+            };
+            sender.try_send(spawn_blocking(|| Ok(page))).unwrap();
+        }
+        drop(sender);
+        let searches = vec![(PagePipeline { receiver, fetcher: None }, VecDeque::new())];
+        MergedRecords { searches, gaps: Vec::new(), history: None }.fetch_records().await
+    }
+
+    #[tokio::test]
+    async fn search_fails_if_a_restore_lies_between_two_pages() {
+        assert!(fetch_pages([Some(1), None, Some(1)]).await.is_ok());
+        let error = fetch_pages([Some(1), None, Some(2)]).await.unwrap_err();
+        assert!(error.to_string().contains("a restore has replaced"), "{error}");
+    }
 }

@@ -10,7 +10,8 @@ use tempfile::{NamedTempFile, PersistError};
 use crate::files::{get_parent_directory, persist_file};
 use crate::output::{StandardOutput, is_standard_output, reserve_standard_output};
 use crate::platform::{
-    check_write_access, create_temporary_file, is_mount_point, is_protected_by_sticky_bit,
+    check_write_access, clone_standard_output, create_temporary_file, is_mount_point,
+    is_protected_by_sticky_bit,
 };
 
 /// A file that appears under its name only once it is complete. Standard output (`-`), devices and
@@ -19,6 +20,8 @@ pub struct OutputFile {
     writer: BufWriter<Box<dyn Write + Send>>,
     /// The temporary file, and the regular file that it replaces.
     replacement: Option<(NamedTempFile, PathBuf)>,
+    /// A second descriptor of an output that is written directly, unless that is standard output.
+    stream: Option<File>,
     path: PathBuf,
 }
 
@@ -49,17 +52,29 @@ impl OutputFile {
         result.with_context(|| format_write_error(&self.path))
     }
 
+    /// Returns a descriptor of an output that is written directly, for which `commit` confirms nothing.
+    pub fn take_stream(&mut self) -> std::io::Result<Option<File>> {
+        match is_standard_output(&self.path) {
+            true => clone_standard_output().map(Some),
+            false => Ok(self.stream.take()),
+        }
+    }
+
     fn open_writer(path: &Path) -> std::io::Result<Self> {
         reserve_standard_output(path);
+        let mut stream = None;
         let (writer, replacement): (Box<dyn Write + Send>, _) = match find_destination(path)? {
             Destination::StandardOutput => (Box::new(StandardOutput), None),
-            Destination::Stream => (Box::new(File::options().append(true).open(path)?), None),
+            Destination::Stream => {
+                let file = File::options().append(true).open(path)?;
+                (Box::new(stream.insert(file).try_clone()?), None)
+            }
             Destination::File(target) => {
                 let file = create_temporary_file(&target)?;
                 (Box::new(file.as_file().try_clone()?), Some((file, target)))
             }
         };
-        Ok(Self { writer: BufWriter::new(writer), replacement, path: path.into() })
+        Ok(Self { writer: BufWriter::new(writer), replacement, stream, path: path.into() })
     }
 }
 

@@ -19,6 +19,7 @@ use serde_json::json;
 use tokio::task::spawn_blocking;
 
 use self::cursor::{AuditCursor, CursorFile, LogEnd, RestoreOptions};
+use self::tail_output::TailOutput;
 use crate::audit_log::{ExportWriter, FormattedRecords, TrustedHashes, verify_export};
 use crate::audit_search::{
     MergedRecords, PagePipeline, SearchedFile, SignedLeaf, find_signed_leaf, list_record_digests,
@@ -26,7 +27,7 @@ use crate::audit_search::{
 use crate::connection::run_with_client;
 use crate::input::open_input;
 use crate::output::{print_bytes, print_result, start_array_document};
-use crate::output_file::{Destination, OutputFile, find_destination};
+use crate::output_file::{Destination, OutputFile, find_destination, format_write_error};
 use crate::time::{format_time, parse_time_ms};
 use crate::tokens::resolve_token_id;
 use crate::{GlobalOptions, UsageError};
@@ -148,7 +149,9 @@ async fn search_log(
 ) -> anyhow::Result<ExitCode> {
     let (limit, mut record_count) = (args.limit.unwrap_or(u64::MAX), 0);
     let is_sha256_only = args.digest.as_ref().is_some_and(|digest| digest.len() == 32);
-    let mut search = MergedRecords::new(client, create_queries(client, args).await?);
+    let file = args.file.as_deref().map(SearchedFile::read).transpose()?;
+    let advice = file.as_ref().and_then(|file| file.advice);
+    let mut search = MergedRecords::new(client, create_queries(client, args, file).await?);
     let mut fetch_records = async |record_count| match record_count < limit {
         true => search.fetch_records().await,
         false => Ok(Vec::new()),
@@ -177,6 +180,9 @@ async fn search_log(
             "warning: the result may be incomplete: an operator has accepted the loss of {gap}"
         );
     }
+    if let Some(advice) = advice.filter(|_| record_count == 0) {
+        eprintln!("{advice}");
+    }
     if record_count == 0 && is_sha256_only {
         eprintln!(
             "a SHA-256 cannot find a file that was signed with --prehash sha384 or sha512: pass --file"
@@ -186,8 +192,11 @@ async fn search_log(
 }
 
 /// Returns one query for each `digest` that a matching record can have.
-async fn create_queries(client: &Client, args: SearchArgs) -> anyhow::Result<Vec<AuditQuery>> {
-    let file = args.file.as_deref().map(SearchedFile::read).transpose()?;
+async fn create_queries(
+    client: &Client,
+    args: SearchArgs,
+    file: Option<SearchedFile>,
+) -> anyhow::Result<Vec<AuditQuery>> {
     let mut query = AuditQuery {
         credential: args.credential.as_deref().map(resolve_token_id).transpose()?,
         team: args.team,
@@ -236,7 +245,8 @@ async fn continue_export(
         "{} exists, and a continued export lacks the earlier records; give it a new name",
         output.display()
     );
-    let file = OutputFile::create(output)?;
+    let mut file = OutputFile::create(output)?;
+    let stream = file.take_stream()?.map(TailOutput::from_file).transpose()?;
     let end = LogEnd::fetch(client).await?;
     let mut cursor = cursor.unwrap_or_else(|| AuditCursor::from_log_start(&end));
     cursor.enter_history(&end, restore.accept_restore)?;
@@ -244,6 +254,11 @@ async fn continue_export(
         "`audit tail` left this cursor behind lost records; run it again to the end of the log",
     )?;
     write_export(client, file, (cursor.create_query(), start_head), end.head).await?;
+    stream
+        .as_ref()
+        .map(TailOutput::wait_for_delivery)
+        .transpose()
+        .with_context(|| format_write_error(output))?;
     cursor_file.save_cursor(&AuditCursor::from_log_end(&end))?;
     Ok(end.head)
 }

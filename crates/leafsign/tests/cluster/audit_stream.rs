@@ -164,6 +164,20 @@ fn stream_saves_no_cursor_for_records_that_are_still_in_a_pipe() {
 }
 
 #[test]
+fn export_saves_no_cursor_for_records_that_are_still_in_a_pipe() {
+    let fixture = Fixture::start("h5w4");
+    let export = "leafsign audit export --cursor-file export.cursor";
+    fixture.run_shell(&format!(
+        "{{ {export} || true; }} | dd bs=1 count=1 of=/dev/null
+        test ! -s export.cursor
+        mkfifo pipe; dd if=pipe bs=1 count=1 of=/dev/null & {export} --output pipe || true
+        test ! -s export.cursor
+        {export} | leafsign audit verify -
+        test -s export.cursor"
+    ));
+}
+
+#[test]
 fn stream_saves_its_cursor_only_for_records_that_were_read_from_a_socket() {
     let recorded = RecordedCluster::start();
     let fixture = &recorded.fixture;

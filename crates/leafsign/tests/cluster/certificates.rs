@@ -193,4 +193,10 @@ fn finds_the_audit_record_of_a_certificate() {
         fixture.run_json("audit search --file quoted.pem")["records"],
         serde_json::json!([])
     );
+    fixture.write_file("bundle.bin", include_bytes!("../data/caliptra/bundle-1.bin"));
+    for (name, advice) in [("quoted.pem", "save it by itself"), ("bundle.bin", "`caliptra header`")]
+    {
+        let output = fixture.run_shell(&format!("leafsign audit search --file {name} 2>&1"));
+        assert!(output.contains(advice), "{output}");
+    }
 }

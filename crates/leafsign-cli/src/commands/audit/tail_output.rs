@@ -1,4 +1,4 @@
-//! The standard output of `audit tail`. The cursor may pass a record only once a reader can get it.
+//! The standard output of `audit tail`, or the stream of a continued export. The cursor may pass a record only once a reader can get it.
 
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -24,20 +24,30 @@ pub struct TailOutput {
 impl TailOutput {
     /// Ends the partial line that a write error or a power loss has left in a regular file.
     pub fn open() -> io::Result<Self> {
-        let file = clone_standard_output()?;
-        let is_regular_file = file.metadata().is_ok_and(|metadata| metadata.is_file());
-        let was_linked = is_regular_file && !is_unlinked(&file)?;
-        let path = find_file_path(&file).filter(|path| was_linked && is_file_at(&file, path));
-        let output = Self { file, is_regular_file, was_linked, path };
-        if is_regular_file && output.file.metadata()?.len() > 0 && !output.has_final_newline() {
+        let output = Self::from_file(clone_standard_output()?)?;
+        if output.is_regular_file
+            && output.file.metadata()?.len() > 0
+            && !output.has_final_newline()
+        {
             output.deliver_lines(b"\n")?;
         }
         Ok(output)
     }
 
-    /// Returns once `lines` are synced to a file that still has its name, or their reader has them.
+    pub fn from_file(file: File) -> io::Result<Self> {
+        let is_regular_file = file.metadata().is_ok_and(|metadata| metadata.is_file());
+        let was_linked = is_regular_file && !is_unlinked(&file)?;
+        let path = find_file_path(&file).filter(|path| was_linked && is_file_at(&file, path));
+        Ok(Self { file, is_regular_file, was_linked, path })
+    }
+
     pub fn deliver_lines(&self, lines: &[u8]) -> io::Result<()> {
         write_lines(lines)?;
+        self.wait_for_delivery()
+    }
+
+    /// Returns once all written bytes are synced to a file that still has its name, or their reader has them.
+    pub fn wait_for_delivery(&self) -> io::Result<()> {
         if !self.is_regular_file {
             return wait_until_output_is_read(&self.file);
         }
