@@ -288,6 +288,14 @@ def check_late_replies(page: Page) -> None:
     expect(page.locator("#vote-result")).to_contain_text(f"Request {first_id}: Your approval counts.")
 
 
+def check_slow_refresh(page: Page) -> None:
+    page.get_by_role("link", name="Keys").click()
+    expect(page.locator("#key-rows tr")).to_have_count(2)
+    page.evaluate("() => { window.callCount = 0; window.fetch = () => new Promise(() => window.callCount++); }")
+    page.clock.run_for(25_000)
+    assert page.evaluate("() => window.callCount") == 1, "a refresh has not waited for the one before it"
+
+
 def check_search_across_restore(page: Page) -> None:
     with page.expect_response("**/v1/audit?*") as response:
         page.get_by_role("link", name="Audit log").click()
@@ -398,6 +406,8 @@ def main() -> None:
             log_in(page, first_token)
             expect(page.locator("#identity")).to_contain_text("alice")
             check_late_replies(page)
+            click_button(page, "Close")
+            check_slow_refresh(page)
             page = open_page(browser, endpoint, errors)
             log_in(page, first_token)
             check_search_across_restore(page)

@@ -12,6 +12,7 @@ const SECTIONS = { approvals: refreshApprovals, keys: refreshKeys, audit: showAu
 const LOGOUT_CAUSE_ITEM = "leafsign-logout-cause";
 
 let isLoggedIn = false;
+let runningRefresh = null;
 
 /** Loads the page again, so that nothing of the token's data stays in it. */
 function logOut(cause = "") {
@@ -55,6 +56,22 @@ async function logIn() {
   await showSection();
 }
 
+async function refreshSection() {
+  if (document.hidden || getToken() === null || getElement("review").open) {
+    return;
+  }
+  if (!isLoggedIn) {
+    // Only a 401 ends the token, so an outage has failed the login.
+    await logIn();
+  } else if (getSectionName() !== "audit") {
+    const name = getSectionName();
+    await SECTIONS[name]();
+    if (name === getSectionName()) {
+      setNotice(getElement("error"), null);
+    }
+  }
+}
+
 window.addEventListener("unhandledrejection", (event) => {
   if (event.reason.status === 401) {
     logOut(event.reason.message);
@@ -77,21 +94,8 @@ getElement("login").addEventListener("submit", async (event) => {
   saveToken(token);
   await logIn();
 });
-setInterval(async () => {
-  if (document.hidden || getToken() === null || getElement("review").open) {
-    return;
-  }
-  if (!isLoggedIn) {
-    // Only a 401 ends the token, so an outage has failed the login.
-    await logIn();
-  } else if (getSectionName() !== "audit") {
-    const name = getSectionName();
-    await SECTIONS[name]();
-    if (name === getSectionName()) {
-      setNotice(getElement("error"), null);
-    }
-  }
-}, REFRESH_INTERVAL_MS);
+// A list of many keys can take longer than the interval.
+setInterval(() => (runningRefresh ??= refreshSection().finally(() => (runningRefresh = null))), REFRESH_INTERVAL_MS);
 
 const logoutCause = sessionStorage.getItem(LOGOUT_CAUSE_ITEM);
 sessionStorage.removeItem(LOGOUT_CAUSE_ITEM);
