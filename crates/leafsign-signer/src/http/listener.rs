@@ -31,8 +31,8 @@ const TARGET_DELAY: Duration = Duration::from_millis(5);
 const MIN_WINDOW_PER_THREAD: usize = 4;
 const MAX_WINDOW_PER_THREAD: usize = 16;
 /// While the listener is throttled, it starts the smallest window of handshakes once per this interval.
-/// That is 200 per second and core, in about a sixteenth of the core's time.
-const THROTTLED_INTERVAL: Duration = Duration::from_millis(20);
+/// That is 400 per second and thread, in about an eighth of the thread's time.
+const THROTTLED_INTERVAL: Duration = Duration::from_millis(10);
 /// The other half of the client's timeout is for its request.
 const HANDSHAKE_DEADLINE: Duration = ATTEMPT_TIMEOUT.checked_div(2).unwrap();
 /// Sockets accepted in one pass, which takes about half of `TARGET_DELAY`.
