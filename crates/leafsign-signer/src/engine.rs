@@ -33,7 +33,7 @@ use crate::core::{
 use crate::jobs::{SignJob, SignJobError, SignReceipt, Signature, StreamHasher, sign_messages};
 use crate::page_thread::PageThread;
 use crate::poll_queue::PollQueue;
-use crate::pool::{Pool, estimate_pass_cost};
+use crate::pool::{Pool, count_runtime_threads, estimate_pass_cost};
 use crate::spool::{Chunk, SpoolFile};
 use crate::utilization::Utilization;
 
@@ -167,7 +167,7 @@ impl Engine {
                 .into(),
                 links: ReplicaLinks::new(&config.ledgers, None, connect),
                 pool: Pool::new(thread_count),
-                polls: PollQueue::new(thread_count),
+                polls: PollQueue::new(count_runtime_threads(thread_count)),
                 page_thread,
                 utilization: Utilization::new(thread_count),
                 hashing_durations: Mutex::default(),

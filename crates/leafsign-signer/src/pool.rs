@@ -1,8 +1,8 @@
 //! The queue of all hashing, and its division among the threads.
 //!
-//! The runtime has one thread per core. Those serve sockets, and compute short batches of signatures in
-//! between, so a request needs no other thread. The pool's threads build trees on half of the cores, or on
-//! all of an idle signer's. While they have work, only half of the runtime's threads sign.
+//! Half of the cores run the runtime's threads, which serve sockets and compute short batches of
+//! signatures in between, so a request needs no other thread. The other half run the pool's threads,
+//! which build trees and take what the runtime leaves. An idle signer builds on all of them.
 //! See journal/signer-pool.md.
 //!
 //! All work is in one fair queue, which counts its cost. The core withholds the slices that should
@@ -82,6 +82,11 @@ enum Work<T> {
     Closure(Closure),
 }
 
+/// Returns how many threads the runtime gets.
+pub(crate) fn count_runtime_threads(core_count: usize) -> usize {
+    (core_count / 2).max(1)
+}
+
 /// Returns the cost of one pass over `byte_count` bytes.
 pub(crate) fn estimate_pass_cost(byte_count: usize) -> usize {
     byte_count / BYTES_PER_COMPRESSION + 1
@@ -111,7 +116,7 @@ impl<T> Pool<T> {
                 state.signature_cost += cost;
             }
             let batch_count = state.get_runtime_cost().div_ceil(BATCH_COST);
-            let needed_count = batch_count.min(self.get_max_consumer_count(state));
+            let needed_count = batch_count.min(count_runtime_threads(self.core_count));
             let new_count = needed_count.saturating_sub(state.consumer_count);
             state.consumer_count += new_count;
             new_count
@@ -122,9 +127,7 @@ impl<T> Pool<T> {
     /// what arrives while the threads are busy.
     pub fn take_batch(&self) -> Option<(Vec<T>, bool)> {
         self.update_state(|state| {
-            let is_surplus = state.consumer_count > self.get_max_consumer_count(state);
-            let max_cost = if is_surplus { 0 } else { state.get_runtime_cost().min(BATCH_COST) };
-            let batch = state.pop_signatures(None, max_cost);
+            let batch = state.pop_signatures(None, state.get_runtime_cost().min(BATCH_COST));
             state.consumer_count -= usize::from(batch.is_empty());
             (!batch.is_empty()).then_some((batch, state.get_runtime_cost() > 0))
         })
@@ -181,14 +184,6 @@ impl<T> Pool<T> {
         self.wakeup.notify_all();
     }
 
-    /// Building must get half of the cores, or a saturated signer runs out of trees.
-    fn get_max_consumer_count(&self, state: &State<T>) -> usize {
-        match state.busy_count + state.closure_count {
-            0 => self.core_count,
-            _ => (self.core_count / 2).max(1),
-        }
-    }
-
     fn update_state<R>(&self, update: impl FnOnce(&mut State<T>) -> R) -> R {
         let state = &mut *self.state.lock();
         let output = update(state);
@@ -206,12 +201,11 @@ impl<T> Pool<T> {
     /// no flow can pass, since there is one for each client with a backlog.
     fn create_flow_filter(&self, state: &State<T>) -> Option<impl Fn(Flow) -> bool + use<T>> {
         let has_core = state.busy_count < self.core_count.div_ceil(2);
-        let is_runtime_full = state.consumer_count >= self.core_count;
         let has_backlog = state.signature_cost > state.consumer_count * BATCH_COST;
         // Building needs almost half of the cores, so it cannot take turns with every client.
         let must_build = state.consumer_count > 0
             && state.queue.get_backlog_cost(Flow::Jobs(Priority::Build)) > 0;
-        let may_sign = has_core && has_backlog && !must_build && !is_runtime_full;
+        let may_sign = has_core && has_backlog && !must_build;
         (may_sign || state.closure_count > 0).then_some(move |flow: Flow| match flow {
             Flow::Closures { .. } | Flow::Jobs(_) => has_core || flow.is_urgent(),
             Flow::Signatures(_) => may_sign,
@@ -318,32 +312,21 @@ mod tests {
     }
 
     #[test]
-    fn leaves_no_signature_without_a_consumer_and_signs_on_every_core() {
-        let fixture = Fixture::new(2);
+    fn leaves_no_signature_without_a_consumer_and_wakes_threads_only_for_a_backlog() {
+        let fixture = Fixture::new(4);
         assert_eq!(fixture.push_signatures(1, 3, SIGNATURE_COST), 1);
         assert_eq!(fixture.push_signatures(1, 5, SIGNATURE_COST), 0);
-        assert_eq!(fixture.run_round(), [""; 0]);
         assert_eq!(fixture.push_signatures(1, 8, SIGNATURE_COST), 1);
-        assert_eq!(fixture.push_signatures(1, 1000, SIGNATURE_COST), 0);
         assert_eq!(fixture.run_round(), [""; 0]);
+        assert_eq!(fixture.push_signatures(1, 1000, SIGNATURE_COST), 0);
+        assert_eq!(fixture.run_round(), ["signatures"; 2]);
 
         let batches: Vec<_> = std::iter::from_fn(|| fixture.pool.take_batch()).collect();
-        assert_eq!(batches.iter().map(|(batch, _)| batch.len()).sum::<usize>(), 1016);
+        assert_eq!(batches.iter().map(|(batch, _)| batch.len()).sum::<usize>(), 1016 - 2 * 8);
         assert_eq!(fixture.push_signatures(7, 1, 1), 0, "the second consumer has not ended");
         assert_eq!(fixture.pool.take_batch(), Some((vec![7], false)));
         assert_eq!(fixture.pool.take_batch(), None);
         assert_eq!(fixture.push_signatures(7, 1, 1), 1);
-    }
-
-    #[test]
-    fn half_of_the_consumers_end_for_building() {
-        let fixture = Fixture::new(2);
-        assert_eq!(fixture.push_signatures(1, 1000, SIGNATURE_COST), 2);
-        fixture.push_slices(1);
-        assert_eq!([0; 2].map(|_| fixture.pool.take_batch().is_some()), [false, true]);
-        assert_eq!(fixture.push_signatures(1, 1, SIGNATURE_COST), 0);
-        assert_eq!([fixture.run_round(), fixture.run_round()], [["slice"], ["signatures"]]);
-        assert_eq!(fixture.push_signatures(1, 1, SIGNATURE_COST), 1);
     }
 
     #[test]

@@ -13,6 +13,7 @@ use crate::engine::Engine;
 use crate::http::{Api, bind_https_listener, serve_connections};
 use crate::instance_directory::InstanceDirectory;
 use crate::metrics::Metrics;
+use crate::pool::count_runtime_threads;
 use crate::state_file::StateFile;
 use crate::{SignerConfig, SignerError};
 
@@ -30,7 +31,7 @@ pub fn run(config: SignerConfig, config_path: &Path) -> Result<(), SignerError> 
     let config = SignerConfig { data_dir: directory.path.clone(), ..config };
     let credentials = Credentials::load_for_node(&config.tls, Role::Signer, &config.data_dir)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(config.get_thread_count())
+        .worker_threads(count_runtime_threads(config.get_thread_count()))
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .thread_name("requests")
         .enable_all()
