@@ -270,8 +270,9 @@ fn status_waits_for_the_filters_of_a_restarted_replica() {
     node.edit_config([("max_filter_read_rate", 1.into())]);
     node.restart();
     fixture.cluster.wait_until_ready();
+    // The timeout outlasts a review of the filters, which runs every 5 s.
     fixture.assert_failure(
-        "leafsign cluster status --wait --timeout 1",
+        "leafsign cluster status --wait --timeout 7",
         1,
         "yet: request filters are being built on ledger-2",
     );

@@ -80,9 +80,10 @@ impl Catalog {
                     Err(StorageError::NotFetched { .. }) => continue,
                     filter => filter?,
                 };
+                // The key counts as unfiltered during the pause, at a review too.
                 let len = filter.as_bytes().len() as u64;
-                run.filters.write().insert(key_id, filter);
                 pace_read.as_mut().map_or(Ok(()), |pace_read| pace_read(len))?;
+                run.filters.write().insert(key_id, filter);
             }
         }
         Ok(())
