@@ -5,7 +5,7 @@ use std::io::Write;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use leafsign_testkit::cluster::{ClusterBuilder, Node, get_previous_binary, wait_until};
-use reqwest::{Method, Version};
+use reqwest::{Method, StatusCode, Version};
 use serde_json::Value;
 
 use crate::api_fixture::{Api, expect_json, expect_status, start_cluster};
@@ -19,6 +19,21 @@ struct FreezeHistory {
     identities: Vec<String>,
 }
 
+fn read_time_ms(api: &Api) -> u64 {
+    wait_until("the signer has the ledger's time", || {
+        api.get("/v1/time").send().unwrap().json::<Value>().unwrap()["time_ms"].as_u64()
+    })
+}
+
+fn send_call(api: &Api, action: &str, identity: &str) -> StatusCode {
+    let request = api.post(&format!("/v1/keys/key/{action}"));
+    request.header("leafsign-operation", identity).send().unwrap().status()
+}
+
+fn is_frozen(api: &Api) -> bool {
+    expect_json(api.get("/v1/keys/key"), 200)["state"] == "frozen"
+}
+
 impl FreezeHistory {
     fn start(builder: ClusterBuilder<'_>) -> Self {
         let fixture = Fixture::start_with(builder.signer_count(1), "h10w4");
@@ -27,29 +42,31 @@ impl FreezeHistory {
         history
     }
 
-    /// Asserts that no copy freezes the key. Then freezes and unfreezes it with new calls.
-    fn check_calls(&mut self) {
+    fn connect(&self) -> Api {
         let cluster = &self.fixture.cluster;
         cluster.wait_for_signers(&[cluster.get_signer(0)]);
-        let api = Api::connect(cluster, Version::HTTP_2);
-        let send_call = |action: &str, identity: &str| {
-            let request = api.post(&format!("/v1/keys/key/{action}"));
-            request.header("leafsign-operation", identity).send().unwrap().status()
-        };
-        let time_ms = wait_until("the signer has the ledger's time", || {
-            api.get("/v1/time").send().unwrap().json::<Value>().unwrap()["time_ms"].as_u64()
-        });
-        let identity = format!("{time_ms}:nonce-{}", self.identities.len());
-        let is_frozen = || expect_json(api.get("/v1/keys/key"), 200)["state"] == "frozen";
+        Api::connect(cluster, Version::HTTP_2)
+    }
+
+    /// Freezes and unfreezes the key with new calls, and then checks the copies.
+    fn check_calls(&mut self) {
+        let api = self.connect();
+        let identity = format!("{}:nonce-{}", read_time_ms(&api), self.identities.len());
         for (action, expects_frozen) in [("freeze", true), ("unfreeze", false)] {
-            wait_until(action, || send_call(action, &identity).is_success().then_some(()));
-            assert_eq!(is_frozen(), expects_frozen);
+            wait_until(action, || send_call(&api, action, &identity).is_success().then_some(()));
+            assert_eq!(is_frozen(&api), expects_frozen);
         }
         self.identities.push(identity);
+        self.check_copies();
+    }
+
+    /// Asserts that no copy of an earlier call freezes the key.
+    fn check_copies(&self) {
+        let api = self.connect();
         for identity in &self.identities {
-            let status = send_call("freeze", identity);
+            let status = send_call(&api, "freeze", identity);
             assert!(status == 200 || status == 503, "the copy of {identity} got {status}");
-            assert!(!is_frozen(), "the copy of {identity} froze the key again");
+            assert!(!is_frozen(&api), "the copy of {identity} froze the key again");
         }
     }
 
@@ -113,12 +130,23 @@ fn copies_have_no_effect_across_the_upgrade_from_the_previous_release() {
     history.set_clocks("+0");
     history.copy_data("old");
     history.fixture.cluster.set_binary(env!("CARGO_BIN_EXE_leafsign").as_ref());
-    for slot in 0..3 {
+    for slot in 0..2 {
         history.fixture.cluster.get_ledger(slot).restart();
         history.fixture.cluster.wait_until_ready();
         history.check_calls();
     }
+    // The rise moves the calls' clock past the removed minutes, so a call from just before it expires.
+    let earlier_time_ms = read_time_ms(&history.connect());
+    history.fixture.cluster.get_ledger(2).restart();
+    history.fixture.cluster.wait_until_ready();
+    history.check_copies();
     wait_for_version_5(&history.fixture.cluster);
+    let api = history.connect();
+    wait_until("the signer has the moved clock", || {
+        (read_time_ms(&api) > earlier_time_ms + 60_000).then_some(())
+    });
+    history.check_calls();
+    assert_eq!(send_call(&api, "freeze", &format!("{earlier_time_ms}:unsent")), 503);
     history.check_calls();
     // The signer and this command still run the previous release.
     let binary = get_previous_binary();
