@@ -31,6 +31,8 @@ pub(super) struct OwnIncarnation {
     nonce: u64,
     /// The latest head of this incarnation, even if it is released.
     last_head: Option<Head>,
+    /// The successor of `last_head` that this incarnation has sent, and that its store may hold.
+    unanswered_head: Option<Head>,
     /// The epoch whose claim has started this incarnation, and the nonce before it.
     claim: Option<(Epoch, u64)>,
     /// The index of its entry, once that is committed.
@@ -55,7 +57,7 @@ impl OwnIncarnation {
             last.store_id != head.store_id
                 && head == Head { store_id: head.store_id, counter: last.counter + 1, ..last }
         });
-        if !is_transferred && self.last_head != Some(head) {
+        if !is_transferred && !self.is_last_head(&head) {
             let epoch = head.vote.term.epoch;
             let is_new_claim =
                 head.is_claimed() && self.last_head.is_none_or(|last| last.vote.term.epoch < epoch);
@@ -68,7 +70,11 @@ impl OwnIncarnation {
     }
 
     pub fn record_head(&mut self, head: Head) {
-        self.last_head = Some(head);
+        (self.last_head, self.unanswered_head) = (Some(head), None);
+    }
+
+    fn is_last_head(&self, head: &Head) -> bool {
+        [self.last_head, self.unanswered_head].contains(&Some(*head))
     }
 }
 
@@ -96,7 +102,15 @@ impl Raft {
 
     /// Returns whether `head` is the last one that this incarnation has adopted or written.
     pub fn is_last_head(&self, head: &Head) -> bool {
-        self.incarnation.last_head.as_ref() == Some(head)
+        self.incarnation.is_last_head(head)
+    }
+
+    /// Call it after [`Self::release_head`] with a write whose outcome is unknown. Finding `head` later
+    /// is a late reply to that write, so it starts no incarnation.
+    pub fn record_unanswered_head(&mut self, head: Head) {
+        if self.incarnation.last_head.is_some() {
+            self.incarnation.unanswered_head = Some(head);
+        }
     }
 
     /// Returns the lowest index at which this process can still find the entry of its incarnation,

@@ -145,6 +145,9 @@ impl Replica {
             Some(HeadEvent::Lost) => {
                 tracing::warn!("the head has moved, is missing, or was written by another process");
                 self.raft.release_head(now);
+                if let Some(head) = self.stores.take_unanswered_head() {
+                    self.raft.record_unanswered_head(head);
+                }
             }
             None => {}
         }

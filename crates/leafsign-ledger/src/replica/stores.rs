@@ -251,6 +251,11 @@ impl Stores {
             HeadWriter::new(self.head.get_address().clone(), self.quiet_period, &self.objects);
     }
 
+    /// See [`HeadWriter::take_unanswered_head`].
+    pub fn take_unanswered_head(&mut self) -> Option<Head> {
+        self.head.take_unanswered_head()
+    }
+
     /// See [`HeadWriter::abandon_head`].
     pub fn abandon_head(&mut self) -> Option<HeadEvent> {
         self.head.abandon_head()

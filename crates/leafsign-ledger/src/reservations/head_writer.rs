@@ -58,6 +58,8 @@ pub struct HeadWriter {
     /// The last write, until it is known to be applied. It is repeated byte for byte, so that a
     /// request that is applied late is recognized.
     attempt: Option<Head>,
+    /// The `attempt` at the time when the head went missing. The head can return with it.
+    unanswered_head: Option<Head>,
     /// The head must be observed from this sequence on.
     requested_sequence: u64,
     /// The lowest sequence of an observation that can change `state`.
@@ -89,6 +91,7 @@ impl HeadWriter {
             quiet_period,
             state: HeadState::Unknown,
             attempt: None,
+            unanswered_head: None,
             requested_sequence: objects.get_next_sequence(),
             next_sequence: objects.get_next_sequence(),
             is_quiet_read_started: false,
@@ -102,6 +105,11 @@ impl HeadWriter {
 
     pub fn get_state(&self) -> HeadState {
         self.state
+    }
+
+    /// Returns the write whose outcome was unknown at the latest [`HeadEvent::Lost`], if the head was missing.
+    pub fn take_unanswered_head(&mut self) -> Option<Head> {
+        self.unanswered_head.take()
     }
 
     pub fn request_read(&mut self, objects: &Objects) {
@@ -133,6 +141,10 @@ impl HeadWriter {
             (_, Some(head)) if self.attempt == found => HeadState::Owned(head),
             (HeadState::Owned(known), Some(head)) if known == head => return None,
             (HeadState::Replaceable(known), _) if known == found => return None,
+            (HeadState::Owned(_), None) => {
+                self.unanswered_head = self.attempt;
+                HeadState::Replaceable(None)
+            }
             (_, None) => HeadState::Replaceable(None),
             (HeadState::Unknown, Some(head)) => HeadState::Owned(head),
             (HeadState::Contested { head: known, .. }, Some(head)) if known == head => {

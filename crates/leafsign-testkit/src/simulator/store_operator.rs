@@ -51,6 +51,16 @@ impl World {
         self.stores[destination_index].objects = self.stores[source_index].objects.clone();
     }
 
+    /// Makes a store look empty for `duration_ms`, as if its URL led to another server.
+    pub fn hide_objects(&mut self, store_index: usize, duration_ms: u64) -> Result<(), Violation> {
+        let objects = std::mem::take(&mut self.stores[store_index].objects);
+        self.checker.stores.reload_store(self.now_ms, store_index, &self.stores[store_index]);
+        self.run_for(duration_ms)?;
+        self.stores[store_index].objects = objects;
+        self.checker.stores.reload_store(self.now_ms, store_index, &self.stores[store_index]);
+        Ok(())
+    }
+
     pub fn has_recorded_seal(&self) -> bool {
         let mut records = self.stores.iter().filter_map(|store| store.read_record());
         records.any(|record| record.find_lost_mark(None).is_some())
