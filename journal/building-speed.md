@@ -89,7 +89,7 @@ The outage's figures start 1 s after the cut. In the fourth round the host starv
 | The same while it builds | 5,492*, 5,876*, 6,011 | 5,320*, 5,770, 5,391 |
 
 **Two things became worse.** A saturated signer was 2% to 12% slower in those rounds, and within 3% while it built in the first three. The steady p99 without trees in advance was higher in three of the four undisturbed rounds.
-The runtime's second thread is the likely cause of both, since three threads then share two cores. Neither was measured without it.
+The runtime's second thread is the likely cause of both, since three threads then share two cores. [A later comparison](signer-pool.md#one-runtime-thread-per-core) confirmed that, so it is reverted.
 
 ## What stands in the way
 

@@ -48,8 +48,21 @@ Each open-loop load now starts once building has stopped. The table above predat
 
 ## One runtime thread per core
 
-With one thread on a two-core signer, a request waited for a batch of signatures, or for a handshake, in front of it. The runtime now has one thread per core.
-[The measurements](building-speed.md#results) show what that gains, and what it costs: about a tenth more CPU time at 2,000 requests a second, and probably some of the highest rate.
+With one thread on a two-core signer, a request waited for a batch of signatures, or for a handshake, in front of it. Commits a533fa9f and a5809a69 gave the runtime one thread per core. **They are reverted.**
+[The first measurements](building-speed.md#results) showed a lower steady p99, and about a tenth more CPU time at 2,000 requests a second.
 
 Three divisions were tried on a machine at a load of 60 to 80, where only the CPU time per signature was repeatable. Saturated, it was 300 µs if every thread signs, 306 if half of them do, 306 if all do while the pool has no work, and 304 before.
-The third is kept. If every thread signs, a builder gets a third of the cores, and the stall above would return (computed). If only half do, the signer had four times the wake-ups.
+The third was chosen. If every thread signs, a builder gets a third of the cores, and the stall above would return (computed). If only half do, the signer had four times the wake-ups.
+
+The change was then measured alone, alternately with and without it, on an idle AMD EPYC VM with 32 cores. The host withheld the cores from the second half of the third run with it, and from the fourth run of each, so those are left out.
+
+| | half of the cores | one thread per core |
+|---|---|---|
+| Saturated, with trees in advance, signatures/s | 8,269; 8,513; 8,278 | 7,005; 6,702; 7,169 |
+| The same while it builds | 5,914; 5,127; 5,915 | 5,643; 5,605 |
+| Steady p99 of central in ms, with trees in advance | 93.4, 94.2, 94.2 | 92.7, 89.7 |
+| West and europe after a failover | 174, 189, 179; 189, 187, 192 | 196, 221; 207, 205 |
+| Steady p99 of central, without trees in advance | 102, 97, 100 | 115, 110 |
+| West and europe after a failover | 270, 235, 365; 188, 314, 190 | 563, 314; 210, 201 |
+
+It gains 1 to 4 ms of the steady p99, and costs 17% of the highest rate and most other latencies.
