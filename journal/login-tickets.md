@@ -25,7 +25,7 @@ Only a login that the table would have refused gets a ticket, so nothing that wo
 **A trap.** A login is decided while earlier requests to sign are still being looked up, and a binding copies its token's claims when it is applied. Removing a token at its eviction would
 have written audit records without claims. So eviction only ends authorization, and the leader removes the token once those rounds have finished.
 
-**No outcomes.** A cached login records none. A late copy finds its token, its revocation or no rule; otherwise it gives the same holder the same token again, within two minutes of the call.
+**No outcomes.** A cached login records none. From cluster version 6 on, the state keeps [a hash of its call](bug-status-is-not-the-outcome.md#copies-of-cached-logins) instead.
 
 **Revoked logins are now removed** an hour after their expiry, like the others. A team can revoke its own tokens, and could otherwise grow the state without a bound.
 Whoever then logs in with the leaked secret creates that token again, as was always so for an expired one.

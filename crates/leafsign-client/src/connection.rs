@@ -52,6 +52,8 @@ pub(crate) struct Request {
     pub max_processing_time: Duration,
     /// Whether the reply is one object, not a page or a batch.
     pub has_short_reply: bool,
+    /// Whether a 503 that no further attempt of this call can avoid ends the call.
+    pub ends_at_expiry: bool,
 }
 
 type Handshake = Shared<BoxFuture<'static, Result<Transport, TransportError>>>;
@@ -102,6 +104,7 @@ impl Request {
             body,
             max_processing_time: Duration::ZERO,
             has_short_reply: false,
+            ends_at_expiry: false,
         }
     }
 

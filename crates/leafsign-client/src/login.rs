@@ -27,14 +27,14 @@ impl Client {
         team: Option<&str>,
         role: Option<TokenRole>,
     ) -> Result<NewToken, Error> {
-        self.send_login(team, role, self.generate_login_secret(team)).await
+        self.send_login(team, role, || self.generate_login_secret(team)).await
     }
 
     /// Like [`log_in`](Self::log_in), with a token that [`Self::with_job_identity`] replaces when it expires.
     pub async fn log_in_as_job(&self, team: Option<&str>) -> Result<NewToken, Error> {
         let started_at_ms = self.fetch_ledger_time_ms().await?;
-        let secret = mark_secret(self.generate_login_secret(team), started_at_ms, team);
-        self.send_login(team, None, secret).await
+        let create_secret = || mark_secret(self.generate_login_secret(team), started_at_ms, team);
+        self.send_login(team, None, create_secret).await
     }
 
     fn generate_login_secret(&self, team: Option<&str>) -> [u8; 32] {
@@ -45,11 +45,21 @@ impl Client {
         &self,
         team: Option<&str>,
         role: Option<TokenRole>,
-        secret: [u8; 32],
+        create_secret: impl Fn() -> [u8; 32],
     ) -> Result<NewToken, Error> {
-        let body =
-            LoginBody { team: team.map(String::from), secret: Some(hex::encode(secret)), role };
-        self.send_change(create_json_request(Method::POST, "/v1/login".into(), &body)).await
+        let send_call = |ends_at_expiry| {
+            let secret = Some(hex::encode(create_secret()));
+            let body = LoginBody { team: team.map(String::from), secret, role };
+            let request = create_json_request(Method::POST, "/v1/login".into(), &body);
+            self.send_change(Request { ends_at_expiry, ..request })
+        };
+        match send_call(true).await {
+            // Nobody uses the token of the first call, so a second one is harmless.
+            Err(Error::Refused(problem)) if problem.is_operation_expired() => {
+                send_call(false).await
+            }
+            result => result,
+        }
     }
 
     /// Returns where people log in. The cluster ignores this client's token.

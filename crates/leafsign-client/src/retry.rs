@@ -177,6 +177,11 @@ impl Client {
                     if let Some(result) = call.finish_attempt(attempt_index, reply) {
                         break result;
                     }
+                    if let Some(problem) = call.last_problem.take_if(|problem| {
+                        request.ends_at_expiry && problem.is_operation_expired()
+                    }) {
+                        break Err(Error::Refused(problem));
+                    }
                     pool.start_probe_if_due(call.endpoint_indexes[attempt_index]);
                     pool.start_monitor();
                 }

@@ -63,6 +63,11 @@ impl Problem {
     pub fn new(code: ErrorCode, detail: impl Into<String>) -> Self {
         Self { status: code.get_http_status(), code, detail: detail.into() }
     }
+
+    /// Returns whether this is [`Refusal::OperationExpired`], whose text ends alike in every release.
+    pub fn is_operation_expired(&self) -> bool {
+        self.code == ErrorCode::Unavailable && self.detail.ends_with("and start a new call")
+    }
 }
 
 impl From<Refusal> for Problem {

@@ -45,7 +45,7 @@ pub enum Refusal {
     LedgerFull,
     /// An earlier copy may have taken effect. Since cluster version 4.
     #[error(
-        "the call's start time is too far from the ledger's clock or precedes a restore, its token or its subject has ended, or its team has had too many refusals, so its outcome is unknown; check the state, and start a new call"
+        "the call's start time is not from GET /v1/time, is too far from the ledger's clock or precedes a restore, its token or its subject has ended, or its team has had too many refusals, so its outcome is unknown; check the state, and start a new call"
     )]
     OperationExpired,
     /// Only in replies, never in the log.

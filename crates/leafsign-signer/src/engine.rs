@@ -237,6 +237,22 @@ impl Engine {
         receiver.await.expect("the core answers every call")
     }
 
+    /// See [`Input::RefusedChange`].
+    pub async fn submit_stand_in(
+        &self,
+        connection_id: u64,
+        token_hash: TokenHash,
+        stand_in: AdminRequest,
+        operation_id: u128,
+    ) -> Result<AdminReply, Problem> {
+        let (reply, receiver) = oneshot::channel();
+        self.take_step(|state| {
+            let call_id = state.add_caller(Caller::Admin(reply));
+            Input::RefusedChange { connection_id, call_id, token_hash, stand_in, operation_id }
+        });
+        receiver.await.expect("the core answers every call")
+    }
+
     /// See [`Input::PublicKey`].
     pub async fn fetch_sealed_public_key(
         &self,

@@ -115,3 +115,17 @@ async fn rotation_with_an_unknown_outcome_has_sent_the_token_that_its_caller_hol
     let body: serde_json::Value = serde_json::from_slice(&mocks.get_posts()[0].body).unwrap();
     assert_eq!(successor.format_token(), format!("leafsign_{}", body["secret"].as_str().unwrap()));
 }
+
+#[tokio::test]
+async fn starts_a_second_login_once_the_first_one_has_expired() {
+    let mocks = MockSigners::start(1, |request| match (&request.method, request.repeat_count) {
+        (&Method::GET, _) => reply_with_json(json!({ "time_ms": 1234 })),
+        (_, 0) => Action::RefuseWith(leafsign_protocol::Refusal::OperationExpired.into()),
+        _ => reply_with_json(json!({ "id": "00", "token": "token", "expires_at_ms": 1 })),
+    })
+    .await;
+    create_client(&mocks).log_in(None).await.unwrap();
+    let posts = mocks.get_posts();
+    let (first, last) = (&posts[0], posts.last().unwrap());
+    assert!(first.operation != last.operation && first.body != last.body);
+}

@@ -37,6 +37,7 @@ pub enum Action {
     ReplyAfter(Duration, Vec<u8>),
     /// With `Retry-After: 1`.
     Refuse(ErrorCode),
+    RefuseWith(Problem),
     /// A web page with this status.
     ReplyAsGateway(u16),
     /// A load balancer's 504.
@@ -172,6 +173,10 @@ async fn run_action(action: Action) -> Result<Response<Full<Bytes>>, &'static st
         Action::Refuse(code) => {
             let problem = Problem::new(code, format!("{code:?}"));
             let builder = Response::builder().status(problem.status).header("retry-after", "1");
+            Ok(builder.body(serde_json::to_vec(&problem).unwrap().into()).unwrap())
+        }
+        Action::RefuseWith(problem) => {
+            let builder = Response::builder().status(problem.status);
             Ok(builder.body(serde_json::to_vec(&problem).unwrap().into()).unwrap())
         }
         Action::ReplyAsGateway(status) => {

@@ -75,6 +75,7 @@ impl LedgerState {
         }
         if self.header.has_version_5() {
             self.call_clock.advance(previous_ms, self.expiry_time_ms, elapsed_us / 1000);
+            self.tokens.guards.cached_calls.remove_expired(self.call_clock.get_time_ms());
             if self.expiry_time_ms < previous_ms {
                 self.tokens.login_cache.invalidate_tickets();
                 self.keep_approvals_expired(approval_time);
@@ -328,7 +329,7 @@ impl LedgerState {
                 }
                 if self.header.has_version_6() && !had_version_6 {
                     self.void_unbound_approvals();
-                    self.bind_earlier_votes();
+                    self.end_unbound_votes();
                 }
             }
             Decision::AnchorPrefix(anchoring) => self.anchor_prefix(anchoring, records)?,
@@ -514,7 +515,7 @@ impl LedgerState {
                 let team_id = self.teams.find_team(&rule.team).expect("a rule's team exists");
                 if rule.admits_approvers() {
                     self.record_approver_change(team_id)?;
-                    self.end_rule_votes(team_id, &name);
+                    self.end_rule_votes(&name);
                 }
                 self.remove_login_rule(&name);
                 self.tokens.remove_logins(team_id, &name, self.header.has_version_6());

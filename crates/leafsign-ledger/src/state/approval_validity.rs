@@ -3,13 +3,11 @@
 //! Each end is recorded when its cause occurs. So a later change that restores the premise, such as
 //! a lower count or a corrected clock, revives nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
-
+use leafsign_protocol::TokenHash;
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::operator::RevokedCertificates;
-use leafsign_protocol::{TeamId, TokenHash};
 
-use super::approvals::{Approval, Vote, VoteSource};
+use super::approvals::{Approval, VoteSource};
 use super::decision::access::{ApprovalTime, ControlEvent, Subject};
 use super::{ADMIN_TEAM_ID, AdminEvent, KeyIndex, LedgerState, Token};
 
@@ -77,33 +75,10 @@ impl LedgerState {
         });
     }
 
-    /// Call it at the rise to version 6. An earlier vote names no token, so it ends if its voter's tokens
-    /// of that time are all removed, or if one of them is revoked. A single such token is its source.
-    pub(super) fn bind_earlier_votes(&mut self) {
-        let (mut approvals, mut tokens_by_team) =
-            (self.controls.approvals.clone(), BTreeMap::new());
-        approvals.retain_open_votes(self.get_approval_time(), |quorum, vote| {
-            let is_candidate = |token: &&Token| {
-                token.find_approver(quorum).is_some_and(|it| it.is_same_person(&vote.person))
-                    && token.created_at_ms <= vote.time_ms
-                    && token.expires_at_ms.is_none_or(|expiry_ms| vote.time_ms < expiry_ms)
-            };
-            let mut candidates = Vec::new();
-            for team_id in
-                BTreeSet::from_iter(quorum.approver_team.into_iter().chain([ADMIN_TEAM_ID]))
-            {
-                let tokens = tokens_by_team.entry(team_id).or_insert_with(|| {
-                    let tokens = self.tokens.list_with_revoked(team_id, None).map(|(_, it)| it);
-                    Vec::from_iter(tokens.filter(|token| token.role == TokenRole::Approver))
-                });
-                candidates.extend(tokens.iter().copied().filter(is_candidate));
-            }
-            if let [token] = candidates[..] {
-                vote.source = Some(token.into());
-            }
-            !candidates.is_empty() && candidates.iter().all(|token| !token.is_revoked)
-        });
-        self.controls.approvals = approvals;
+    /// Call it at the rise to version 6. An earlier vote names no token, and a revoked token may have
+    /// been removed since, so the state cannot show that the vote's token is still valid.
+    pub(super) fn end_unbound_votes(&mut self) {
+        self.end_votes(|_| false);
     }
 
     /// Call it when the wall time steps back from `previous`.
@@ -118,26 +93,19 @@ impl LedgerState {
         let token = self.tokens.get(token_hash).filter(|token| {
             token.role == TokenRole::Approver && Some(token.credential_id) != revoker_id
         });
-        let Some(token) = token.cloned() else { return };
-        self.end_votes(|_, vote| match &vote.source {
-            Some(source) => source.credential_id == token.credential_id,
-            None => token.find_owner().is_some_and(|owner| owner.is_same_person(&vote.person)),
-        });
+        if let Some(credential_id) = token.map(|token| token.credential_id) {
+            self.end_votes(|source| source.credential_id == credential_id);
+        }
     }
 
-    /// Ends the votes of the logins by the rule `name` for the approvers of `team_id`.
-    pub(super) fn end_rule_votes(&mut self, team_id: TeamId, name: &str) {
-        self.end_votes(|approval, vote| match &vote.source {
-            Some(source) => source.login.rule_name == name,
-            None => approval.request.quorum.approver_team == Some(team_id),
-        });
+    /// Ends the votes of the logins by the rule `name`.
+    pub(super) fn end_rule_votes(&mut self, name: &str) {
+        self.end_votes(|source| source.login.rule_name == name);
     }
 
     /// Ends the votes of the approvers that a revoked operator has issued.
     pub(super) fn end_certificate_votes(&mut self, revoked: &RevokedCertificates) {
-        self.end_votes(|_, vote| {
-            vote.source.as_ref().is_some_and(|it| it.login.has_revoked_certificate(revoked))
-        });
+        self.end_votes(|source| source.login.has_revoked_certificate(revoked));
     }
 
     /// Returns whether the revocation of `credential_id` by another token would end a vote.
@@ -147,10 +115,13 @@ impl LedgerState {
         approvals.any(|approval| approval.get_state(now).is_open())
     }
 
-    fn end_votes(&mut self, is_ended: impl Fn(&Approval, &Vote) -> bool) {
+    /// Ends each vote on an open approval that has no source, or one that `is_ended`.
+    fn end_votes(&mut self, is_ended: impl Fn(&VoteSource) -> bool) {
         if self.header.has_version_6() {
             let now = self.get_approval_time();
-            self.controls.approvals.remove_open_votes(now, is_ended);
+            self.controls
+                .approvals
+                .remove_open_votes(now, |vote| vote.source.as_ref().is_none_or(&is_ended));
         }
     }
 

@@ -290,28 +290,13 @@ impl Approvals {
     pub(super) fn remove_open_votes(
         &mut self,
         now: ApprovalTime,
-        is_removed: impl Fn(&Approval, &Vote) -> bool,
+        is_removed: impl Fn(&Vote) -> bool,
     ) {
         let approvals = self.approvals.values().filter(|approval| {
-            approval.votes.iter().any(|vote| is_removed(approval, vote))
-                && approval.get_state(now).is_open()
+            approval.votes.iter().any(&is_removed) && approval.get_state(now).is_open()
         });
-        for approval in Vec::from_iter(approvals.cloned()) {
-            self.update_votes(approval.request.id, |votes| {
-                votes.retain(|vote| !is_removed(&approval, vote))
-            });
-        }
-    }
-
-    /// Passes each vote on an open approval to `update`, and removes it if that returns false.
-    pub(super) fn retain_open_votes(
-        &mut self,
-        now: ApprovalTime,
-        mut update: impl FnMut(Quorum, &mut Vote) -> bool,
-    ) {
-        let approvals = self.approvals.values().filter(|it| it.get_state(now).is_open());
-        for (id, quorum) in Vec::from_iter(approvals.map(|it| (it.request.id, it.request.quorum))) {
-            self.update_votes(id, |votes| votes.retain_mut(|vote| update(quorum, vote)));
+        for id in Vec::from_iter(approvals.map(|approval| approval.request.id)) {
+            self.update_votes(id, |votes| votes.retain(|vote| !is_removed(vote)));
         }
     }
 

@@ -35,13 +35,24 @@ pub struct CallClock {
     /// `time_ms` without [`MAX_STEP_MS`] in the current entry, which sets it before its decisions.
     #[serde(skip)]
     unbounded_time_ms: u64,
+    /// Cluster version 4 has issued the start times below this, which have no tag. No decision of an
+    /// applier reads it, and without it those calls only expire earlier.
+    #[serde(skip)]
+    version_4_end_ms: u64,
 }
 
 impl CallClock {
     /// Starts at `time_ms` in a history whose latest restore is `last_restore`.
     pub fn new(time_ms: u64, min_start_time_ms: u64, last_restore: Option<Epoch>) -> Self {
         let restore_tag = last_restore.map(derive_tag);
-        Self { time_ms, min_start_time_ms, restore_tag, unbounded_time_ms: time_ms }
+        let version_4_end_ms = time_ms.max(min_start_time_ms) + 2 * ISSUED_MODULUS;
+        Self {
+            time_ms,
+            min_start_time_ms,
+            restore_tag,
+            unbounded_time_ms: time_ms,
+            version_4_end_ms,
+        }
     }
 
     pub fn get_time_ms(&self) -> u64 {
@@ -84,6 +95,7 @@ impl CallClock {
             self.time_ms = self.time_ms.max(self.unbounded_time_ms);
         }
         self.min_start_time_ms = self.time_ms + RESTORE_MARGIN_MS;
+        self.version_4_end_ms = 0;
     }
 
     /// Returns the start time for a new call: the latest one with this history's tag, or the first
@@ -96,19 +108,24 @@ impl CallClock {
     }
 
     /// Returns whether a history that a restore has lost may have answered a call with this start
-    /// time. That history's clock can have been ahead by any amount.
+    /// time. That history's clock can have been ahead by any amount, so only this history's tag
+    /// excludes that.
     pub fn may_be_lost(&self, started_at_ms: u64) -> bool {
-        let (residue, period_ms) = self.get_pattern();
-        let has_other_tag = self.restore_tag.is_some()
-            && started_at_ms % ISSUED_MODULUS == 1
-            && started_at_ms % period_ms != residue;
-        has_other_tag || started_at_ms < self.min_start_time_ms
+        let is_of_version_4 =
+            started_at_ms < self.version_4_end_ms && started_at_ms % ISSUED_MODULUS != 1;
+        let lacks_tag = self.restore_tag.is_some() && !self.has_pattern(started_at_ms);
+        (lacks_tag && !is_of_version_4) || started_at_ms < self.min_start_time_ms
     }
 
-    /// Returns whether a restore now would not notice that it may have lost a call with this start
-    /// time, since the time has no tag and is beyond the restore's margin.
+    /// Returns whether a restore now might not notice that it has lost a call with this start time.
+    /// The time is beyond the restore's margin, and a caller's own time can have its tag by chance.
     pub fn could_outlast_restore(&self, started_at_ms: u64) -> bool {
-        started_at_ms % ISSUED_MODULUS != 1 && started_at_ms >= self.time_ms + RESTORE_MARGIN_MS
+        !self.has_pattern(started_at_ms) && started_at_ms >= self.time_ms + RESTORE_MARGIN_MS
+    }
+
+    fn has_pattern(&self, started_at_ms: u64) -> bool {
+        let (residue, period_ms) = self.get_pattern();
+        started_at_ms % period_ms == residue
     }
 
     /// Returns the residue and the modulus of the start times that this history issues.
@@ -164,9 +181,6 @@ mod tests {
             clock.record_restore(Epoch { number, nonce: 0 });
             assert!(clock.issue_start_time_ms() < START_MS + 60_000);
             assert!(!clock.may_be_lost(clock.issue_start_time_ms()));
-            // Callers that use their own clocks are refused only within the margin.
-            assert!(clock.may_be_lost(START_MS + RESTORE_MARGIN_MS - 1000));
-            assert!(!clock.may_be_lost(START_MS + RESTORE_MARGIN_MS));
         }
     }
 

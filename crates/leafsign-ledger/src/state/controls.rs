@@ -245,11 +245,7 @@ impl LedgerState {
                 self.void_messages(key_index, "its key is retired");
             }
             ControlEvent::DeleteTeam(team_id) => self.delete_team(team_id)?,
-            ControlEvent::CacheLogin(login) => {
-                let rule_name = login.login.rule_name.clone();
-                self.cache_login(*login)?;
-                self.record_cached_login(&rule_name, operation_id);
-            }
+            ControlEvent::CacheLogin(login) => self.cache_login(*login, operation_id)?,
             ControlEvent::CreateSuccessor(creation) => {
                 self.create_successor(*creation, credential_id)?
             }

@@ -1,5 +1,6 @@
 //! Bearer tokens, and the authorization of requests.
 
+mod cached_calls;
 mod login_cache;
 mod login_guards;
 mod sweeps;
@@ -331,9 +332,6 @@ impl Tokens {
     pub(super) fn remove(&mut self, token_hash: &TokenHash) {
         if let Some(token) = self.tokens.get(token_hash) {
             self.successors.remove_mut(&token.credential_id);
-            if self.sweeps.has_ended(token) {
-                self.guards.record_removal(token);
-            }
         }
         self.remove_indexed(token_hash);
     }

@@ -163,6 +163,15 @@ pub enum Input {
         /// Without one, this attempt is a call of its own.
         identity: Option<CallIdentity>,
     },
+    /// A change that the signer has refused. The ledger gets `stand_in`, a short request that it refuses
+    /// too, under the change's `operation_id`. It then refuses every copy of the change (I11).
+    RefusedChange {
+        connection_id: u64,
+        call_id: CallId,
+        token_hash: TokenHash,
+        stand_in: AdminRequest,
+        operation_id: u128,
+    },
     /// Asks a sealed ledger for a public key; answered with [`AdminReply::PublicKey`].
     PublicKey {
         connection_id: u64,
@@ -327,6 +336,12 @@ impl Core {
                     identity,
                     context,
                 );
+            }
+            Input::RefusedChange { connection_id, call_id, token_hash, stand_in, operation_id } => {
+                let client = self.admission.identify_client(connection_id, &token_hash);
+                if let Some(call) = self.admit_call(client, token_hash, call_id, context) {
+                    self.queue_admin_call(call, stand_in, operation_id, false, context);
+                }
             }
             Input::PublicKey { connection_id, call_id, token_hash, key_name } => {
                 self.fetch_public_key(connection_id, call_id, token_hash, &key_name, context)

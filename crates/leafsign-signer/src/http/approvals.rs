@@ -9,7 +9,7 @@ use axum::response::Response;
 use leafsign_protocol::admin::approvals::{
     ApprovalId, ApprovalList, ApprovalSpec, ApprovalState, ApprovalStatus,
 };
-use leafsign_protocol::admin::{AdminRequest, PageRequest};
+use leafsign_protocol::admin::{AdminReply, AdminRequest, PageRequest};
 use leafsign_protocol::limits::MAX_PAGE_ITEM_COUNT;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -21,6 +21,7 @@ use super::body::{parse_json, receive_bytes, receive_json};
 use super::extract::{Caller, NoFields, Path, Query, call_ledger};
 use super::pages::{check_page_len, encode_page};
 use super::problem::{ApiError, ApiResult};
+use crate::core::create_unavailable_problem;
 
 /// Fits the most messages, with the longest names in JSON escapes.
 const MAX_SPEC_BYTES: u64 = 2 << 20;
@@ -57,12 +58,18 @@ async fn request_approval(
     _: Query<NoFields>,
     body: Body,
 ) -> ApiResult<(StatusCode, Json<ApprovalStatus>)> {
-    let (bytes, _allocation) = receive_bytes(&mut caller, None, body, MAX_SPEC_BYTES).await?;
+    let received = receive_bytes(&mut caller, None, body, MAX_SPEC_BYTES).await;
+    let (bytes, _allocation) = received.map_err(|error| caller.refuse_unread_change(error))?;
     let spec: ApprovalSpec = caller.run_closure(bytes.len(), move || parse_json(&bytes)).await?;
     spec.parse_digests()?;
     // The request shares the ledger's links with signatures, so only a team with a grant may send it.
-    caller.check_token(Some(&spec.key)).await?;
-    let status = call_ledger!(caller, AdminRequest::RequestApproval(spec), Approval);
+    let reply = match caller.check_token(Some(&spec.key)).await {
+        Ok(()) => caller.request_admin(AdminRequest::RequestApproval(spec)).await?,
+        Err(error) => caller.refuse_approval_request(spec, error).await?,
+    };
+    let AdminReply::Approval(status) = reply else {
+        return Err(create_unavailable_problem("the ledger's reply is no approval").into());
+    };
     Ok((StatusCode::CREATED, Json(*status)))
 }
 

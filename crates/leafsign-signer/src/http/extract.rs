@@ -1,5 +1,6 @@
 //! The parts of a request's head, with failures as problems.
 
+mod refused_changes;
 mod tickets;
 
 use std::sync::Arc;

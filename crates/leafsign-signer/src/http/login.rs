@@ -54,12 +54,22 @@ async fn log_in(
     let token = caller.choose_token(secret.as_deref(), &("login", &team))?;
     // Strangers can get any number of ID tokens, so all checks of them count as one client.
     caller.token_hash = TokenHash::default();
-    let VerifiedToken { audiences, claims } = verify_id_token(&caller, &id_token).await?;
-    let login = Login { audiences, claims, team, token_hash: TokenHash::from_token(&token), role };
-    // The ledger ignores the caller's token in a login, and its reply names the team. So a subject's
-    // logins count toward their connection until one succeeds, and then toward its team.
-    caller.token_hash = login.hash_subject();
-    let (status, token) = match caller.request_admin(AdminRequest::LogIn(login)).await? {
+    let token_hash = TokenHash::from_token(&token);
+    let create_login =
+        |VerifiedToken { audiences, claims }| Login { audiences, claims, team, token_hash, role };
+    let reply = match verify_id_token(&caller, &id_token).await {
+        Ok(verified) => {
+            let login = create_login(verified);
+            // The ledger ignores the caller's token in a login, and its reply names the team. So a subject's
+            // logins count toward their connection until one succeeds, and then toward its team.
+            caller.token_hash = login.hash_subject();
+            caller.request_admin(AdminRequest::LogIn(login)).await?
+        }
+        // Without a secret, no two attempts are the same call.
+        Err(error) if secret.is_none() => return Err(error),
+        Err(error) => caller.refuse_login(create_login(id_token.read_claims()), error).await?,
+    };
+    let (status, token) = match reply {
         AdminReply::Token(status) => (status, token),
         AdminReply::CachedLogin { status, ticket } => (status, append_ticket(&token, &ticket)),
         _ => return Err(create_unavailable_problem("the ledger's reply is no token").into()),

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use leafsign_testkit::cluster::{ClusterBuilder, Node, get_previous_binary, wait_until};
 use reqwest::{Method, StatusCode, Version};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::api_fixture::{Api, expect_json, expect_status, start_cluster};
 use crate::recovery_fixture::{format_generation_command, start_with_clock_offset};
@@ -19,7 +19,7 @@ struct FreezeHistory {
     identities: Vec<String>,
 }
 
-fn read_time_ms(api: &Api) -> u64 {
+pub fn read_time_ms(api: &Api) -> u64 {
     wait_until("the signer has the ledger's time", || {
         api.get("/v1/time").send().unwrap().json::<Value>().unwrap()["time_ms"].as_u64()
     })
@@ -212,4 +212,37 @@ fn request_whose_body_ends_after_a_pause_of_its_signer_spends_no_leaf() {
     drop(writer);
     assert_eq!(response.join().unwrap().status(), 503);
     assert_eq!(api.get_spent("k"), 0);
+}
+
+/// Returns the first status below 500.
+pub fn send_until_decided(create_request: impl Fn() -> reqwest::blocking::RequestBuilder) -> u16 {
+    wait_until("the call has an outcome", || {
+        Some(create_request().send().unwrap().status().as_u16()).filter(|status| *status < 500)
+    })
+}
+
+#[test]
+fn copy_of_an_approval_request_that_a_signer_has_refused_stays_refused() {
+    let fixture = Fixture::start_with(create_builder().signer_count(1), "h5w4");
+    fixture.run_shell(
+        "leafsign team create boot --key key; leafsign team create security
+        leafsign key update key --require-approvals 1 --approver-team security",
+    );
+    // The signer checks an unknown token before it reads the longer body.
+    for message_count in [1, 500] {
+        let token = fixture.run_shell("leafsign token create boot").trim().into();
+        let api = Api { token, ..Api::connect(&fixture.cluster, Version::HTTP_2) };
+        let digests = (0..message_count).map(|index| json!({ "digest": format!("{index:064x}") }));
+        let spec = json!({ "key": "key", "messages": Vec::from_iter(digests) });
+        let time_ms = read_time_ms(&api);
+        let send_request = |nonce: &str| {
+            let identity = format!("{time_ms}:{nonce}");
+            let request = || api.post("/v1/approvals").json(&spec);
+            send_until_decided(|| request().header("leafsign-operation", &identity))
+        };
+        fixture.run_json("team suspend boot");
+        assert_eq!(send_request("first"), 403);
+        fixture.run_json("team resume boot");
+        assert_eq!(["first", "second"].map(send_request), [403, 201]);
+    }
 }

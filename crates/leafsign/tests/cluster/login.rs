@@ -7,8 +7,11 @@ use std::process::Command;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64_URL;
 use leafsign_testkit::cluster::{PortBlock, Process, wait_until};
+use reqwest::Version;
 use serde_json::{Value, json};
 
+use crate::api_fixture::Api;
+use crate::delayed_calls::{read_time_ms, send_until_decided};
 use crate::signing_fixture::{Fixture, create_builder};
 
 /// The command of a job: its client file has no token, and the first signer alone.
@@ -279,4 +282,24 @@ fn reads_real_key_set_forms_from_an_issuer_with_a_self_signed_certificate() {
         crate::recovery_fixture::start_with_clock_offset(signer, "-180s");
     }
     fixture.run_shell(&format_sign_command(output["tokens"]["plain"].as_str().unwrap()));
+}
+
+#[test]
+fn copy_of_a_login_whose_id_token_a_signer_has_refused_stays_refused() {
+    let (fixture, _provider) = start_cluster_and_provider();
+    let other = Provider::new(&fixture);
+    let id_token = other.issue_token(&fixture, "leafsign", "acme/boot", "refs/tags/v1");
+    let api = Api { token: id_token, ..Api::connect(&fixture.cluster, Version::HTTP_2) };
+    let time_ms = read_time_ms(&api);
+    let send_login = |nonce: &str| {
+        let secret = hex::encode(<sha2::Sha256 as sha2::Digest>::digest(nonce));
+        let request = || api.post("/v1/login").json(&json!({ "secret": secret }));
+        send_until_decided(|| request().header("leafsign-operation", format!("{time_ms}:{nonce}")))
+    };
+    assert_eq!(send_login("a"), 401);
+    fixture.run_shell(&format!(
+        "leafsign login-rule create other --team boot --issuer {} --claim repository=acme/boot",
+        other.issuer
+    ));
+    assert_eq!(["a", "b"].map(send_login), [401, 201]);
 }

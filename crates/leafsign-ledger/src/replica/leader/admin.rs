@@ -168,8 +168,7 @@ pub(super) fn decide_admin_request(
         return create_answer(result);
     }
     let result = result.map_err(Refusal::prepare_for_log);
-    // Outcomes at the rate of cached logins would exceed the cache. A late copy of one finds its token,
-    // its revocation or its rule's deletion, or else gives the same holder the same token again.
+    // Outcomes at the rate of cached logins would exceed the cache, so the state keeps only their hashes.
     let token = added_token.and_then(|hash| entry.get_state().tokens.get(&hash));
     if result.is_ok() && token.is_some_and(|token| token.cache_sequence.is_some()) {
         return create_answer(result);

@@ -30,8 +30,9 @@ pub fn request_approval(
 ) -> Result<Option<Event>, Refusal> {
     let (state, now) = (entry.get_state(), entry.get_now().monotonic);
     let token = state.authenticate_signer(token_hash)?;
-    let subject = state.create_subject(spec)?;
+    // A signer's stand-in for a refused request has no messages, and must record the same refusal.
     let key = state.get_key(state.find_granted_key(token.team_id, &spec.key)?);
+    let subject = state.create_subject(spec)?;
     key.check_not_retiring()?;
     state.check_grant_claims(key, token.team_id, token.credential_id)?;
     let quorum = key.find_quorum().ok_or_else(|| {

@@ -4,13 +4,13 @@ mod admission;
 
 use std::collections::BTreeSet;
 
-use leafsign_protocol::Refusal;
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::limits::{
     MAX_ANNOTATION_COUNT, MAX_ANNOTATION_NAME_LEN, MAX_ANNOTATION_VALUE_LEN,
 };
 use leafsign_protocol::login::{Login, LoginRule, MAX_RECORDED_CLAIM_BYTES};
 use leafsign_protocol::people::Person;
+use leafsign_protocol::{Refusal, TokenHash};
 
 use self::admission::LoginAdmission;
 use super::controls::check_version;
@@ -20,8 +20,8 @@ use super::rule_index::RuleIndex;
 use super::tokens::check_role;
 use crate::ReplicaConfig;
 use crate::state::{
-    ADMIN_TEAM_ID, AdminEvent, LOGIN_LIFETIME_MS, LedgerState, Token, TokenCreation, TokenKind,
-    TokenLogin, TokenProfile,
+    ADMIN_TEAM_ID, AdminEvent, LOGIN_LIFETIME_MS, LedgerState, OperationKey, Token, TokenCreation,
+    TokenKind, TokenLogin, TokenProfile,
 };
 use crate::storage::MAX_ATTRIBUTION_LEN;
 
@@ -115,40 +115,29 @@ pub fn decide_login(
     operation_id: u128,
     login: &Login,
 ) -> Result<(), Refusal> {
+    let call = OperationKey { operation_id, credential_id: login.token_hash.to_credential_id() };
+    if entry.get_state().tokens.guards.cached_calls.contains(call) {
+        let is_usable = is_token_usable(entry.get_state(), &login.token_hash);
+        return is_usable.then_some(()).ok_or(Refusal::OperationExpired);
+    }
     login.check_validity_period(
         entry.get_now().wall_time_ms.max(entry.get_state().get_expiry_time_ms()),
     )?;
     rule_index.update_rules(&entry.get_state().login_rules);
     let (state, token_hash) = (entry.get_state(), login.token_hash);
     let tokens = &state.tokens;
-    if tokens.may_have_deleted(login, operation_id) {
-        return Err(Refusal::OperationExpired);
-    }
     let rules = list_login_rules(state, rule_index, login)?;
     let (rule, team_id) = (rules[0], state.teams.find_team(&rules[0].team)?);
     let claims = rule.select_recorded_claims(login, &rules[1..])?;
     let recorded = TokenLogin { rule_name: rule.name.clone(), claims };
     let owner = rule.role.map(|_| Person::from_claims(&login.claims)).transpose()?;
-    let is_taken = tokens.is_id_taken(team_id, token_hash.to_credential_id());
-    // The ticket in the reply brings an evicted token back.
-    let is_usable = |token: &Token| {
-        state.authenticate(&token_hash).is_ok()
-            || tokens.login_cache.is_evicted(token)
-                && tokens.login_cache.find_salt().is_some()
-                && token
-                    .create_ticket()
-                    .is_some_and(|it| state.check_ticket(&token_hash, &it).is_ok())
-    };
-    match tokens.get(&token_hash) {
-        Some(token) if token.login.as_deref() == Some(&recorded) && is_usable(token) => {
-            return Ok(());
-        }
-        _ if is_taken && tokens.guards.may_have_cached(&rule.name, operation_id) => {
-            return Err(Refusal::OperationExpired);
-        }
-        _ => state.check_active(team_id)?,
+    if tokens.get(&token_hash).is_some_and(|token| token.login.as_deref() == Some(&recorded))
+        && is_token_usable(state, &token_hash)
+    {
+        return Ok(());
     }
-    if is_taken {
+    state.check_active(team_id)?;
+    if tokens.is_id_taken(team_id, token_hash.to_credential_id()) {
         return Err(Refusal::AlreadyExists(format!("token {}", token_hash.to_token_id())));
     }
     let has_room = owner.is_some() || admission.has_room(state, team_id);
@@ -188,6 +177,15 @@ pub fn decide_login(
     };
     entry.decide_change(operation_id, Some(&token_hash), (event, description));
     Ok(())
+}
+
+/// Returns whether the token is valid, or evicted and the ticket in a login's reply brings it back.
+fn is_token_usable(state: &LedgerState, token_hash: &TokenHash) -> bool {
+    let cache = &state.tokens.login_cache;
+    let evicted = state.tokens.get(token_hash).filter(|token| cache.is_evicted(token));
+    let ticket = evicted.and_then(Token::create_ticket).filter(|_| cache.find_salt().is_some());
+    state.authenticate(token_hash).is_ok()
+        || ticket.is_some_and(|ticket| state.check_ticket(token_hash, &ticket).is_ok())
 }
 
 fn refuse_excess_login(holder: &str, limit: usize) -> Refusal {

@@ -165,6 +165,25 @@ fn restore_of_version_4_expires_the_calls_of_a_faster_clock() {
     assert!(!model.accepts_a_copy() && model.call());
 }
 
+#[test]
+fn restore_expires_a_caller_s_own_time_however_far_the_lost_clocks_were_ahead() {
+    for cluster_version in [4, 5] {
+        let mut model = Model::new(cluster_version);
+        let backup = model.state.clone();
+        model.advance(0, 10 * MINUTE_MS as i64);
+        assert!(model.call_at(model.wall_time_ms));
+        model.advance(0, -10 * MINUTE_MS as i64);
+        model.restore(&backup);
+        for minute in 0..15 {
+            assert!(
+                !model.accepts_a_copy(),
+                "a copy is decided {minute} minutes after the restore"
+            );
+            assert_eq!(model.pass_minutes(1), 1);
+        }
+    }
+}
+
 /// Gives the next restore a nonce that would derive the tag of the latest one, as 1 of 128 does.
 fn repeat_restore_tag(model: &mut Model) {
     let Epoch { number, nonce } = model.epoch;
@@ -259,8 +278,9 @@ proptest! {
                 Step::Restore(index, nonce) => {
                     model.nonce = nonce;
                     model.restore(index.get(&backups));
-                    // Only the margin covers these, so they rely on the lost history's clocks.
-                    for key in model.answered.extract_if(.., |key| untagged.contains(key)) {
+                    // Only the margin covers a time that has some restore's tag by chance.
+                    let has_tag = |key: &OperationKey| get_start_time_ms(key.operation_id).unwrap() % 64 == 33;
+                    for key in model.answered.extract_if(.., |key| untagged.contains(key) && has_tag(key)) {
                         let is_covered = get_start_time_ms(key.operation_id) < Some(model.wall_time_ms + 30_000);
                         prop_assert!(!is_covered || model.state.find_outcome(key).is_some());
                     }

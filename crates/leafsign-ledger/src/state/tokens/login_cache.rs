@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::{Token, Tokens};
 use crate::state::check::{CheckFailure, ensure};
 use crate::state::decision::access::CachedLogin;
-use crate::state::{ADMIN_TEAM_ID, LedgerState, TokenLogin};
+use crate::state::{ADMIN_TEAM_ID, LedgerState, OperationKey, TokenLogin};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LoginCache {
@@ -130,7 +130,11 @@ impl LedgerState {
         self.check_active(ticket.team_id)
     }
 
-    pub(in crate::state) fn cache_login(&mut self, event: CachedLogin) -> Result<(), CheckFailure> {
+    pub(in crate::state) fn cache_login(
+        &mut self,
+        event: CachedLogin,
+        operation_id: u128,
+    ) -> Result<(), CheckFailure> {
         let CachedLogin {
             token_hash,
             team_id,
@@ -159,6 +163,11 @@ impl LedgerState {
         self.contexts.remove_credential(token.credential_id);
         self.tokens.sweeps.record_creation(&token);
         self.tokens.insert(token_hash, token);
+        // A resumption has an earlier creation time, and its ticket may repeat it anyway.
+        if self.header.has_version_6() && created_at_ms == self.header.clock.wall_time_ms {
+            let credential_id = token_hash.to_credential_id();
+            self.tokens.guards.cached_calls.insert(OperationKey { operation_id, credential_id });
+        }
         Ok(())
     }
 

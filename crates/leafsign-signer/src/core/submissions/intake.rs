@@ -84,8 +84,6 @@ impl Core {
     ) {
         let client = self.admission.identify_client(connection_id, &token_hash);
         let Some(call) = self.admit_call(client, token_hash, call_id, context) else { return };
-        let is_slow = matches!(request, AdminRequest::CreateKey(_));
-        let timeout = if is_slow { CREATE_KEY_TIMEOUT } else { LEDGER_TIMEOUT };
         // A memory snapshot must repeat the same operation ID, or else drop the call (I11).
         let ledger_time_ms = self.replicas.find_start_time_ms();
         let needs_start_time = identity.is_none() && ledger_time_ms.is_none();
@@ -94,12 +92,25 @@ impl Core {
             nonce: context.generate_id(&(self.session.id, self.evidence.saved.mark)).to_string(),
         });
         let operation_id = identity.derive_operation_id(&(token_hash, &request));
+        self.queue_admin_call(call, request, operation_id, needs_start_time, context);
+    }
+
+    pub(in crate::core) fn queue_admin_call(
+        &mut self,
+        call: Call,
+        request: AdminRequest,
+        operation_id: u128,
+        needs_start_time: bool,
+        context: &Context<'_>,
+    ) {
+        let is_slow = matches!(request, AdminRequest::CreateKey(_));
+        let timeout = if is_slow { CREATE_KEY_TIMEOUT } else { LEDGER_TIMEOUT };
         let byte_count = encode(&request).len();
         let payload = Payload::Admin {
             call,
             operation_id,
             needs_start_time,
-            token_hash,
+            token_hash: call.token_hash,
             request: request.into(),
             byte_count,
         };
@@ -107,7 +118,7 @@ impl Core {
     }
 
     /// Returns the admitted call, or refuses it.
-    fn admit_call(
+    pub(in crate::core) fn admit_call(
         &mut self,
         client: Client,
         token_hash: TokenHash,

@@ -335,6 +335,9 @@ fn rise_to_version_6_voids_the_approvals_of_changes_and_keeps_those_of_messages(
     harness.leader.entry.decide(Decision::RaiseVersion { cluster_version: 6 });
     harness.commit();
     [voided_id, change_id].into_iter().for_each(|id| harness.assert_void(id));
+    assert_eq!(harness.get_approval_state(message_id), ApprovalState::Pending);
+    harness.run_admin(voter, AdminRequest::Approve(message_id)).unwrap();
+    harness.cast_votes(message_id, &STAFF);
     assert_eq!(harness.get_approval_state(message_id), ApprovalState::Approved);
     harness.run_admin(ADMIN_TOKEN, revoke_token("security", voter)).unwrap();
     assert_eq!(harness.get_approval_state(message_id), ApprovalState::Pending);
@@ -364,25 +367,34 @@ fn rise_to_version_6_ends_each_vote_whose_token_is_revoked_or_removed() {
         harness.leader.entry.decide(Decision::RaiseVersion { cluster_version: 6 });
         harness.commit();
         assert_eq!(harness.get_approval_state(id), ApprovalState::Pending);
+        harness.cast_votes(id, &STAFF[..2]);
+        assert_eq!(harness.get_approval_state(id), ApprovalState::Pending);
         harness.cast_votes(id, &["another"]);
         assert_eq!(harness.get_approval_state(id), ApprovalState::Approved);
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: the vote of a revoked token counts")]
-fn known_issue_rise_to_version_6_ends_the_vote_of_a_removed_token_beside_a_second_one() {
-    let mut harness = Harness::with_approvers(5);
-    let (id, voter) = (harness.request_message(), harness.log_in_person("mal", "contractors"));
-    harness.run_admin(voter, AdminRequest::Approve(id)).unwrap();
-    harness.log_in_person("mal", "staff");
-    harness.cast_votes(id, &STAFF[..1]);
-    harness.run_admin(ADMIN_TOKEN, revoke_token("security", voter)).unwrap();
-    harness.leader.entry.decide(Decision::RemoveTokens { token_hashes: vec![voter] });
-    harness.leader.entry.decide(Decision::RaiseVersion { cluster_version: 6 });
-    harness.commit();
-    let state = harness.get_approval_state(id);
-    assert_eq!(state, ApprovalState::Pending, "known issue: the vote of a revoked token counts");
+fn rise_to_version_6_ends_the_vote_of_a_removed_token_beside_a_second_one() {
+    for deletes_rule in [false, true] {
+        let mut harness = Harness::with_approvers(5);
+        let (id, voter) = (harness.request_message(), harness.log_in_person("mal", "contractors"));
+        harness.run_admin(voter, AdminRequest::Approve(id)).unwrap();
+        harness.log_in_person("mal", "staff");
+        harness.cast_votes(id, &STAFF[..1]);
+        if deletes_rule {
+            let request = AdminRequest::DeleteLoginRule { name: "contractors".into() };
+            harness.run_admin(ADMIN_TOKEN, request).unwrap();
+        } else {
+            harness.run_admin(ADMIN_TOKEN, revoke_token("security", voter)).unwrap();
+            harness.leader.entry.decide(Decision::RemoveTokens { token_hashes: vec![voter] });
+        }
+        harness.leader.entry.decide(Decision::RaiseVersion { cluster_version: 6 });
+        harness.commit();
+        harness.cast_votes(id, &STAFF[..1]);
+        assert_eq!(harness.get_approval_state(id), ApprovalState::Pending);
+        assert_eq!(harness.sign(ADMIN_TOKEN, 1), Err(Refusal::ApprovalPending));
+    }
 }
 
 #[test]

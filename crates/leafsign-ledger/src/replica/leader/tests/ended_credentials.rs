@@ -9,7 +9,7 @@ use leafsign_protocol::operation::CallIdentity;
 
 use super::logins::{create_evicted_login, create_login};
 use super::*;
-use crate::state::{CLUSTER_VERSION, EpochCause, Restore, TokenKind};
+use crate::state::{CLUSTER_VERSION, EpochCause, OperationKey, Restore, TokenKind};
 
 const ISSUER: &str = "https://issuer.example";
 const LOGIN_TOKEN: TokenHash = TokenHash([5; 32]);
@@ -123,8 +123,7 @@ fn copy_of_a_removed_cached_login_revives_no_token_under_another_rule() {
     harness.run_admin(ADMIN_TOKEN, AdminRequest::DeleteLoginRule { name: "rule".into() }).unwrap();
     harness.add_rule("other", "camera", None, &[("repository", "acme/camera")]);
     assert_eq!(harness.send_call(&login), Err(Refusal::OperationExpired));
-    harness.advance_time(100);
-    assert!(harness.log_in_job(30).is_ok());
+    assert_eq!(harness.log_in_job(30).err(), None, "a new login with the same start time");
 }
 
 #[test]
@@ -156,16 +155,22 @@ fn copy_of_a_cached_login_succeeds_while_its_token_is_evicted() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the copy has logged in again")]
-fn known_issue_copy_of_a_removed_cached_login_has_no_effect() {
+fn copy_of_a_removed_cached_login_has_no_effect() {
     let mut harness = Harness::with_current_version();
     let login = harness.send_cached_login();
     (3..30).for_each(|number| _ = harness.log_in_job(number).unwrap());
     (1..3).for_each(|count| harness.remove_evicted_logins(count, 0));
     harness.forget_recent_changes();
-    _ = harness.send_call(&login);
-    let token = harness.applied.state.tokens.get(&LOGIN_TOKEN);
-    assert!(token.is_none(), "known issue: the copy has logged in again");
+    let state = LedgerState::decode(&harness.applied.state.encode(), CLUSTER_VERSION).unwrap();
+    let key = OperationKey { operation_id: login.0, credential_id: LOGIN_TOKEN.to_credential_id() };
+    assert!(state.tokens.guards.cached_calls.contains(key));
+    // The last two copies arrive after the end of the call's lifetime, and of its record.
+    for delay_ms in [0, 119_000, 2000, 10_000] {
+        harness.advance_time(delay_ms);
+        assert_eq!(harness.send_call(&login), Err(Refusal::OperationExpired));
+        assert!(harness.applied.state.tokens.get(&LOGIN_TOKEN).is_none());
+    }
+    assert!(!harness.applied.state.tokens.guards.cached_calls.contains(key));
 }
 
 #[test]
