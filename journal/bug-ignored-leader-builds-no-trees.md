@@ -1,6 +1,6 @@
 # A leader that the signers ignore gets no trees, and keeps the lead
 
-Open. A model-made test of clock faults found it on release 0.5.0, with separate processes.
+A model-made test of clock faults found it on release 0.5.0, with separate processes.
 
 1. Create an `h15w1/h5w1` key.
 2. Set the followers' clocks 3 s behind the signers'. Set the leader's 11 s behind, in steps of at most 3 s.
@@ -17,8 +17,10 @@ The leader is within `max_clock_error_ms` of its peers, so they follow it. It is
 Their heartbeats still offer it a `job_capacity`. In `replica/signer_routing.rs`, the leader assigns them tree jobs and sets `is_tree_builder`, whatever their `clock_offset_ms`.
 So `has_tree_builder` stays true, and the `NoTreeBuilder` handover never starts.
 
-## Proposed fix
+## Fix
 
-A signer offers no capacity to a replica whose frames it drops. The existing handover then applies, whatever the two settings are. The status should name that replica's clock.
+A signer reports neither capacity nor jobs to a replica whose frames it drops. The existing handover then applies, whatever the two settings are.
 
-The test is `known_issue_signing_continues_when_the_signers_ignore_the_leader`.
+The replica could instead compare the signer's clock with its own. That misses a signer with a lower `max_clock_error_ms`, and only the signer knows what it drops. The cost is that signers of release 0.5.0 keep the bug until their upgrade.
+
+The test is `signing_continues_when_the_signers_ignore_the_leader`.

@@ -620,6 +620,10 @@ impl Core {
         };
         for slot in self.replicas.list_slots() {
             let mut heartbeat = heartbeat.clone();
+            // Its jobs would be dropped with its frames. A leader without a builder hands over.
+            if self.replicas.is_ignored(slot) {
+                (heartbeat.jobs, heartbeat.job_capacity) = (Vec::new(), 0);
+            }
             heartbeat.details.0 = Some(Box::new(HeartbeatDetails {
                 tagged_mark: self.evidence.saved.tagged_mark,
                 // The driver knows it.

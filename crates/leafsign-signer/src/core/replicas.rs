@@ -74,7 +74,7 @@ struct Replica {
     /// reply, so a stall of this process between heartbeats blames no replica.
     reply_due_at: Option<Duration>,
     last_frame_at: Duration,
-    /// Whether a warning about its clock was issued since its last usable reply.
+    /// Whether a frame was dropped for its clock, with a warning, since its last usable reply.
     is_clock_lag_reported: bool,
 }
 
@@ -427,6 +427,10 @@ impl Replicas {
                  above max_clock_error_ms; check both clocks"
             )));
         }
+    }
+
+    pub fn is_ignored(&self, slot: Slot) -> bool {
+        self.get_replica(slot).is_clock_lag_reported
     }
 
     /// Makes the replies to all heartbeats sent so far unknown, and the earlier ones outdated.

@@ -11,8 +11,7 @@ fn set_clock_offset(world: &mut World, nodes: &[NodeId], offset_ms: i64) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a leader that the signers ignore gets no trees")]
-fn known_issue_signing_continues_when_the_signers_ignore_the_leader() {
+fn signing_continues_when_the_signers_ignore_the_leader() {
     assert_passes(&create_tolerant_settings(3), |world| {
         keep_signing(world, 1000)?;
         let replicas = rank_replicas(world);
@@ -26,7 +25,7 @@ fn known_issue_signing_continues_when_the_signers_ignore_the_leader() {
             let is_signed = try_sign_within(world, 10_000)?;
             assert_eq!(world.find_seal(), None);
             assert!(is_signed || index > 0, "the signer does not use the followers");
-            assert!(is_signed, "known issue: a leader that the signers ignore gets no trees");
+            assert!(is_signed, "a leader that the signers ignore gets no trees");
         }
         Ok(())
     });
