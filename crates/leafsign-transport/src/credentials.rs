@@ -166,7 +166,10 @@ impl Credentials {
         let contents = files.read_contents()?;
         let snapshot = Snapshot::parse(files, &contents, saved.revocations.as_slice())?;
         snapshot.verify_own_certificate(files)?;
-        saved.update(&snapshot.revocations)?;
+        // A revocation takes effect even while it cannot be saved. The watcher tries again.
+        if let Err(error) = saved.update(&snapshot.revocations) {
+            tracing::warn!(%error, "cannot save the revocations");
+        }
         let credentials = Arc::new(Self {
             snapshot: RwLock::new(Arc::new(snapshot)),
             logged_revocations: Mutex::default(),

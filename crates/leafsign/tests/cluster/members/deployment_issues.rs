@@ -114,8 +114,7 @@ fn keeps_the_removal_of_a_signer_during_an_apply() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a signer that cannot save a revocation exits")]
-fn known_issue_starts_a_signer_that_cannot_save_a_revocation() {
+fn starts_a_signer_that_cannot_save_a_revocation_and_saves_it_later() {
     let ChangingCluster { recorded, .. } = &ChangingCluster::start();
     let signer = recorded.fixture.cluster.get_signer(0);
     assert!(signer.terminate().success());
@@ -129,5 +128,9 @@ fn known_issue_starts_a_signer_that_cannot_save_a_revocation() {
         let is_running = signer.is_running();
         (!is_running || count_starts() > start_count).then_some(is_running)
     });
-    assert!(is_running, "known issue: a signer that cannot save a revocation exits");
+    assert!(is_running, "a signer that cannot save a revocation exits");
+    let path = signer.data_dir.join("tls/revocations.toml");
+    assert!(!path.exists());
+    std::fs::remove_dir(path.with_extension("new")).unwrap();
+    wait_until("the revocation is saved", || path.exists().then_some(()));
 }
