@@ -259,9 +259,14 @@ impl Tokens {
         counts.copied().max().unwrap_or(0)
     }
 
+    /// Returns the token that has replaced `credential_id` in a rotation, even if it is revoked.
+    pub fn find_successor(&self, credential_id: u64) -> Option<&Token> {
+        self.get(self.successors.get(&credential_id)?)
+    }
+
     /// Returns the unrevoked token into which rotations have turned `credential_id`.
     pub fn find_last_successor(&self, credential_id: u64) -> Option<&Token> {
-        let find_next = |id| self.get(self.successors.get(&id)?);
+        let find_next = |id| self.find_successor(id);
         let chain =
             std::iter::successors(find_next(credential_id), |it| find_next(it.credential_id));
         // A removed token's secret can be used again, so the chain may have a cycle.

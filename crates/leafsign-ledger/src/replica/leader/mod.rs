@@ -35,6 +35,7 @@ mod refusals;
 mod repeated_seeds;
 mod replica_commands;
 mod revocations;
+mod revoked_tokens;
 mod routing;
 mod rule_index;
 mod sealing;
@@ -150,6 +151,7 @@ pub struct Leader {
     replica_commands: replica_commands::ReplicaCommands,
     sessions: SessionMonitor,
     key_sweep: KeySweep,
+    revoked_token_sweep: revoked_tokens::RevokedTokenSweep,
     key_identifiers: KeyIdentifiers,
     checkpoints: CheckpointSchedule,
     sealing: Sealing,
@@ -220,6 +222,9 @@ impl Leader {
             replica_commands: Default::default(),
             sessions: SessionMonitor::default(),
             key_sweep: KeySweep::default(),
+            revoked_token_sweep: revoked_tokens::RevokedTokenSweep::new(
+                crate::state::ADMIN_TEAM_ID,
+            ),
             key_identifiers: KeyIdentifiers::default(),
             checkpoints: CheckpointSchedule::new(now.monotonic),
             sealing: Sealing::default(),

@@ -60,6 +60,7 @@ impl Leader {
             );
         }
         maintenance::remove_expired_tokens(entry);
+        self.revoked_token_sweep.run_step(entry);
         self.key_identifiers.add_next_keys(entry.get_state());
         maintenance::sweep_ended_tokens(entry);
         self.key_identifiers.log_absent_seeds(entry, context.stores);

@@ -16,8 +16,8 @@ use crate::state::{
 
 /// Bounds the size of one entry.
 const MAX_REPAIRED_ID_COUNT: usize = 64;
-/// Bounds the state that a team can add by itself. A revoked token is kept, and so counts.
-const MAX_SELF_SERVICE_TOKEN_COUNT: usize = 10_000;
+/// Bounds the state that a team can add by itself. A revoked token counts until it is removed.
+pub(super) const MAX_SELF_SERVICE_TOKEN_COUNT: usize = 10_000;
 
 /// A revocation moves a cached login into the table, so a team can do that only this often in two hours.
 const MAX_SELF_REVOKED_LOGIN_COUNT: usize = 1000;
@@ -215,8 +215,8 @@ fn check_new_token(
         && state.tokens.count_tokens(team_id, TokenKind::Static) >= MAX_SELF_SERVICE_TOKEN_COUNT
     {
         return Err(Refusal::Forbidden(format!(
-            "the team has {MAX_SELF_SERVICE_TOKEN_COUNT} tokens, revoked ones included, so only an admin \
-             can create more"
+            "the team has {MAX_SELF_SERVICE_TOKEN_COUNT} tokens, including the revoked ones of the \
+             last 30 days, so only an admin can create more"
         )));
     }
     Ok(())

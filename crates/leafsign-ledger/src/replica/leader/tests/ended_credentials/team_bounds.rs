@@ -127,3 +127,45 @@ fn approval_requests_of_a_team_have_a_budget_in_bytes() {
     assert_eq!(request_approval(&mut harness, ADMIN_TOKEN, 4), Ok(()));
     assert!(request_approval(&mut harness, ADMIN_TOKEN, 5).is_err());
 }
+
+#[test]
+fn team_rotates_beyond_its_limit_of_tokens_and_keeps_the_rotations_of_30_days() {
+    const DAY_MS: u64 = 86_400_000;
+    let mut harness = Harness::with_current_version();
+    let create_hash = |number: usize| TokenHash::from_token(&format!("token {number}"));
+    let request = AdminRequest::CreateToken {
+        team: "camera".into(),
+        token_hash: create_hash(0),
+        expires_in_seconds: None,
+        role: None,
+    };
+    harness.run_admin(ADMIN_TOKEN, request).unwrap();
+    let rotate = |harness: &mut Harness, number: usize| {
+        let request = AdminRequest::RotateOwnToken { token_hash: create_hash(number + 1) };
+        harness.run_admin(create_hash(number), request)
+    };
+    let pass_days = |harness: &mut Harness, day_count: u64| {
+        harness.advance_time(day_count * DAY_MS);
+        for _ in 0..100 {
+            harness.leader.entry.open_batch();
+            harness.leader.revoked_token_sweep.run_step(&mut harness.leader.entry);
+            harness.commit();
+        }
+    };
+    // The first token is old, and its holder rotates it until the limit.
+    pass_days(&mut harness, 365);
+    let count = (0..).take_while(|number| rotate(&mut harness, *number).is_ok()).count();
+    assert_eq!(count, 9998);
+    pass_days(&mut harness, 29);
+    assert!(matches!(rotate(&mut harness, count), Err(Refusal::Forbidden(_))));
+    let tokens = &harness.applied.state.tokens;
+    assert!(tokens.find_last_successor(create_hash(0).to_credential_id()).is_some());
+
+    pass_days(&mut harness, 2);
+    assert_eq!(rotate(&mut harness, count), Ok(()));
+    let state = &harness.applied.state;
+    let team_id = state.teams.find_team("camera").unwrap();
+    assert_eq!(state.tokens.count_tokens(team_id, TokenKind::Static), 5001);
+    let token_hashes = Vec::from_iter((0..count + 2).map(create_hash));
+    assert_eq!(harness.list_valid_tokens(&token_hashes), [create_hash(count + 1)]);
+}
