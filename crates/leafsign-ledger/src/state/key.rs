@@ -188,10 +188,15 @@ impl Key {
 
     /// Returns how many leaves beyond the frontier should be built, if the cluster's budget allows.
     pub fn get_prebuilt_leaves(&self, wall_time_ms: u64) -> u64 {
-        self.demand.fixed_prebuilt_leaves.unwrap_or_else(|| match self.is_frozen {
+        self.find_fixed_prebuilt_leaves().unwrap_or_else(|| match self.is_frozen {
             true => 0,
             false => self.get_peaks(wall_time_ms).leaves_per_day.min(self.leaves.get_remaining()),
         })
+    }
+
+    /// Returns the admin's setting, which is 0 for a retired key.
+    pub fn find_fixed_prebuilt_leaves(&self) -> Option<u64> {
+        self.demand.fixed_prebuilt_leaves.map(|count| if self.is_retired() { 0 } else { count })
     }
 
     /// Call it before a leaf is spent at `wall_time_ms`.

@@ -65,7 +65,7 @@ fn a_small_profile_holds_leaves_back_until_an_admin_releases_them() {
         fixture.run_shell("leafsign key release key; leafsign sign --key key update/* 2>&1");
     assert!(output.contains("warning: key key has 59 of 1,024 leaves left"), "{output}");
 
-    fixture.assert_failure("leafsign key update key --held-leaves 1024", 1, "capacity of 1024");
+    fixture.assert_failure("leafsign key update key --held-leaves 1024", 1, "less than 896");
     for (arguments, expected) in [
         ("a --profile mbedtls --held-leaves 0", 0),
         ("b --params h5w4", 0),
@@ -156,4 +156,17 @@ fn an_admin_changes_the_rate_of_a_key() {
         (status.max_rate, status.burst, status.held_leaves, status.spent),
         (3, 1024, 5, 2000)
     );
+}
+
+#[test]
+fn refuses_held_leaves_that_leave_no_usable_leaf() {
+    let fixture = crate::signing_fixture::Fixture::start("h5w4");
+    let create = "leafsign key create usable --params h10w4 --recovery-leaves 128 --held-leaves";
+    let assert_refused = |script: &str| {
+        let error = fixture.find_error(script).expect("the held leaves cover the whole key");
+        assert!(error.contains("less than 896"), "{error}");
+    };
+    assert_refused(&format!("{create} 896"));
+    fixture.run_shell(&format!("{create} 895; echo a > a; leafsign sign --key usable a"));
+    assert_refused("leafsign key update usable --held-leaves 896");
 }

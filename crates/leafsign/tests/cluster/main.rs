@@ -33,7 +33,6 @@ mod expiry;
 mod faults;
 mod generations;
 mod ignored_input;
-mod interface_known_issues;
 mod key_encryption;
 mod key_import;
 mod key_limits;

@@ -43,7 +43,10 @@ pub fn check_key_request(
     check_name("key", &spec.name)?;
     check_rate("max_rate", spec.max_rate)?;
     check_key_policy(state, create_key_policy(spec), spec.params)?;
-    create_sectors(state, spec)?;
+    let sectors = create_sectors(state, spec)?;
+    let imported = spec.import.as_ref().map(|_| Sectors::for_imported_key(spec.params));
+    let sector_len = sectors.or(imported).map_or(spec.params.capacity(), |it| it.recovery_start);
+    check_held_leaves(create_key_policy(spec).held_leaves, sector_len)?;
     match state.find_key(&spec.name) {
         Ok(index) if state.get_key(index).identity.operation_id == operation_id => Ok(false),
         _ if state.may_have_lost_outcome(operation_id)
@@ -427,6 +430,9 @@ fn create_policy_update(
         held_leaves: update.held_leaves.unwrap_or(key.policy.held_leaves),
     };
     check_key_policy(state, policy, key.identity.params)?;
+    if policy.held_leaves > key.policy.held_leaves {
+        check_held_leaves(policy.held_leaves, key.leaves.get_sector_end())?;
+    }
     let [old_options, new_options] =
         [key.policy.profile, policy.profile].map(DeviceProfile::format_sign_options);
     if key.leaves.spent > 0 && old_options != new_options {
@@ -549,17 +555,22 @@ fn create_key_policy(spec: &KeySpec) -> KeyPolicy {
     }
 }
 
-fn check_key_policy(
-    state: &LedgerState,
-    KeyPolicy { profile, held_leaves }: KeyPolicy,
-    params: KeyParams,
-) -> Result<(), Refusal> {
-    if held_leaves >= params.capacity() {
+/// `sector_end` is the key's capacity without its recovery leaves.
+fn check_held_leaves(held_leaves: u64, sector_end: u64) -> Result<(), Refusal> {
+    if held_leaves >= sector_end {
         return Err(Refusal::InvalidRequest(format!(
-            "held_leaves {held_leaves} is invalid: use less than the capacity of {}",
-            params.capacity()
+            "held_leaves {held_leaves} is invalid: use less than {sector_end}, the capacity without \
+             the recovery leaves"
         )));
     }
+    Ok(())
+}
+
+fn check_key_policy(
+    state: &LedgerState,
+    KeyPolicy { profile, .. }: KeyPolicy,
+    params: KeyParams,
+) -> Result<(), Refusal> {
     if let Some(profile) =
         profile.filter(|it| it.needs_version_5() && !state.header.has_version_5())
     {

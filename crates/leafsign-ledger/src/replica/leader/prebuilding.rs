@@ -122,13 +122,16 @@ pub fn check_prebuilt_leaves(
         return refuse("prebuilt_leaves needs cluster version 5; finish the upgrade".into());
     }
     let (leaf_count, capacity) = (leaf_count.unwrap_or(0), params.capacity());
+    if leaf_count > 0 && key_index.is_some_and(|index| state.get_key(index).is_retired()) {
+        return Err(Refusal::KeyRetired);
+    }
     if leaf_count > capacity {
         return refuse(format!(
             "prebuilt_leaves is {leaf_count}, but the key has {capacity} leaves"
         ));
     }
     let count_fixed_slices = |(_, key): (_, &Key)| {
-        count_slices(key.identity.params, key.demand.fixed_prebuilt_leaves.unwrap_or(0))
+        count_slices(key.identity.params, key.find_fixed_prebuilt_leaves().unwrap_or(0))
     };
     let other_keys = state.list_keys().filter(|(index, _)| Some(*index) != key_index);
     let free_count = BUDGET_SLICE_COUNT.saturating_sub(other_keys.map(count_fixed_slices).sum());
@@ -257,6 +260,18 @@ mod tests {
         );
         let error = check(Some(KEY), free_count + 1).unwrap_err().to_string();
         assert!(error.contains(&format!("room for {free_count} leaves")), "{error}");
+    }
+
+    #[test]
+    fn retired_key_gets_no_trees_and_none_of_the_budget() {
+        let mut state = create_state(&[(Some(BUDGET_TREE_COUNT), 0), (None, 3)]);
+        let key = crate::state::SharedKey::make_mut(state.keys.get_mut(0).unwrap());
+        Arc::make_mut(key.controls.get_or_insert_default()).recorded.is_retired = true;
+        build_trees(&mut state);
+        assert_eq!(count_trees(&state), [0, 3]);
+        let params = state.get_key(KEY).identity.params;
+        let check = |index| check_prebuilt_leaves(&state, Some(KeyIndex(index)), params, Some(1));
+        assert_eq!([0, 1].map(check), [Err(Refusal::KeyRetired), Ok(())]);
     }
 
     #[test]
