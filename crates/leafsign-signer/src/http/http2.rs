@@ -16,7 +16,7 @@ use axum::http::header::{CONTENT_LENGTH, DATE};
 use axum::http::{Response, StatusCode};
 use bytes::Buf;
 use futures_util::StreamExt;
-use futures_util::future::FutureExt;
+use futures_util::future::{FusedFuture, FutureExt};
 use futures_util::stream::FuturesUnordered;
 use h2::RecvStream;
 use h2::server::SendResponse;
@@ -87,9 +87,13 @@ async fn serve_streams(
     let mut refusals = RefusalQueue::new(connection);
     let mut backlog = InputBacklog::default();
     let (mut is_window_wide, mut has_had_request) = (false, false);
+    let mut drained = pin!(wait_for_last_request(connection).fuse());
     poll_fn(|context| {
         if shutdown.as_mut().poll(context).is_ready() {
             protocol.graceful_shutdown();
+        }
+        if shutdown.is_terminated() && drained.as_mut().poll(context).is_ready() {
+            protocol.abrupt_shutdown(h2::Reason::NO_ERROR);
         }
         ready!(refusals.poll_refusals(context));
         if let Some(duration) = backlog.find_stale_duration() {
@@ -167,6 +171,17 @@ fn send_continue(sender: &mut SendResponse<ReplyBuffer>) {
     *head.status_mut() = StatusCode::CONTINUE;
     // The client may have reset the stream.
     let _ = sender.send_informational(head);
+}
+
+/// A graceful shutdown waits for the answer to a PING, which a client that is paused, gone or not
+/// reading never sends. The final GOAWAY then tells it which of its requests to repeat.
+async fn wait_for_last_request(connection: &Connection) {
+    loop {
+        tokio::time::sleep(2 * ATTEMPT_TIMEOUT).await;
+        if connection.account.get_held_bytes() == 0 {
+            return;
+        }
+    }
 }
 
 /// Discards what has arrived of a body, and returns whether that was all of it.

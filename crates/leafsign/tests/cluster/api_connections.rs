@@ -234,6 +234,26 @@ fn sends_its_settings_to_a_client_that_waits_for_them() {
 }
 
 #[test]
+fn stops_without_waiting_for_an_idle_client_that_answers_no_ping() {
+    const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+    const SETTINGS_ACK: &[u8] = b"\0\0\0\x04\x01\0\0\0\0";
+    /// With stream 0 as the last one, and no error. At the timeout of the drain, none is sent.
+    const FINAL_GOAWAY: &[u8] = b"\0\0\x08\x07\0\0\0\0\0\0\0\0\0\0\0\0\0";
+    let (cluster, _) = start_cluster("");
+    let mut frames = Vec::new();
+    Runtime::new().unwrap().block_on(async {
+        let mut stream = connect_tls(&cluster).await;
+        tokio::io::AsyncWriteExt::write_all(&mut stream, PREFACE).await.unwrap();
+        while !frames.ends_with(SETTINGS_ACK) {
+            frames.push(stream.read_u8().await.unwrap());
+        }
+        assert!(cluster.get_signer(0).terminate().success());
+        _ = stream.read_to_end(&mut frames).await;
+    });
+    assert!(frames.ends_with(FINAL_GOAWAY), "{frames:?}");
+}
+
+#[test]
 fn signs_for_proxies_that_speak_only_http1() {
     let (cluster, api) = start_cluster("");
     let signature_path = cluster.directory().join("signature");
