@@ -18,13 +18,13 @@ use crate::files::{SECRET_MODE, replace_file};
 const PLACEMENT_FILE: &str = "heads.toml";
 
 /// The heads of a cluster before a change. Without any, the order of the stores decides.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HeadPlacement {
     heads: Vec<PlacedHead>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct PlacedHead {
     slot: Slot,

@@ -65,18 +65,20 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         let is_kept = |address: &String| spec.ledgers.iter().any(|node| node.address == *address);
         observation.describe_pending_work(SlotSet::from_flags(addresses.iter().map(is_kept)), urls)
     };
-    let first = wait_for_cluster(&operator, describe_pending_work).await?;
-    let present_addresses = list_present_addresses(&operator, &first, &recorded_addresses);
-    let heads = HeadPlacement::load(directory)?
-        .unwrap_or_default()
-        .with_other_stores(HeadPlacement::from_status(&first.leader));
-    let origin = Origin {
-        state: first.get_state(),
-        addresses: &present_addresses,
-        regions: &first.leader.regions.0,
-        heads: &heads,
+    let recorded_heads = HeadPlacement::load(directory)?.unwrap_or_default();
+    let plan_change = |observation: &Observation, state| {
+        let addresses = &list_present_addresses(&operator, observation, &recorded_addresses);
+        let leader = &observation.leader;
+        let heads = &recorded_heads.clone().with_other_stores(HeadPlacement::from_status(leader));
+        Origin { state, addresses, regions: &leader.regions.0, heads }.plan_change(&spec)
     };
-    let Plan { spec, planner, steps } = origin.plan_change(&spec)?;
+    let describe_wait = |it: &Observation| {
+        describe_pending_work(it)
+            .or_else(|| it.describe_awaited_replica(|state| plan_change(it, state).is_ok()))
+    };
+    let first = wait_for_cluster(&operator, describe_wait).await?;
+    let present_addresses = list_present_addresses(&operator, &first, &recorded_addresses);
+    let Plan { spec, planner, steps } = plan_change(&first, first.get_state())?;
     let target_slots = spec.get_slots();
     let descriptions = Vec::from_iter(steps.iter().map(|step| describe_step(step, &spec)));
     if args.dry_run {

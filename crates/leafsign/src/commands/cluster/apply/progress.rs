@@ -85,6 +85,25 @@ impl Observation {
         self.describe_removal().or_else(|| self.describe_move(target_urls).filter(|_| !is_blocked))
     }
 
+    /// Describes a healthy replica that is not ready yet, if only that makes `can_plan` false.
+    pub fn describe_awaited_replica(
+        &self,
+        can_plan: impl Fn(LayoutState) -> bool,
+    ) -> Option<String> {
+        let state = self.get_state();
+        let is_awaited = |slot: &Slot| {
+            let head = self.find_status(*slot).and_then(|status| status.head.0.as_ref());
+            !state.ready_slots.contains(*slot)
+                && !self.leader.missing_replicas.contains(slot)
+                && head.is_none_or(|head| head.error.is_none())
+        };
+        let slots = Vec::from_iter(self.get_slots().iter().filter(is_awaited));
+        let slot = *slots.first()?;
+        let ready_slots = slots.into_iter().fold(state.ready_slots, SlotSet::with_slot);
+        (!can_plan(state.clone()) && can_plan(LayoutState { ready_slots, ..state }))
+            .then(|| self.describe_catch_up(slot))
+    }
+
     fn find_destination_urls(&self) -> Option<&Vec<String>> {
         self.leader.head.0.as_ref()?.destination_urls.as_ref()
     }
@@ -139,6 +158,27 @@ mod tests {
 
     use super::*;
     use crate::commands::cluster::status::tests::create_row;
+
+    #[test]
+    fn plan_waits_for_a_replica_that_is_not_ready_unless_it_is_missing() {
+        let slots = SlotSet::from_count(3);
+        let describe_wait = |missing_replicas, required_count| {
+            let row = create_row(0, |_| {});
+            let mut leader = ReplicaStatus { missing_replicas, ..row.status.unwrap() };
+            leader.voting_replicas = Vec::from_iter(slots.iter());
+            leader.full_copies.0 = Some(vec![Slot(0), Slot(1)]);
+            let head_urls = Vec::from_iter((0..3).map(|index| format!("file:///{index}")));
+            let membership =
+                MembershipStatus { head_urls, voter_slots: slots, ..Default::default() };
+            leader.membership.0 = Some(membership.clone());
+            let statuses = vec![leader.clone(), create_row(2, |_| {}).status.unwrap()];
+            Observation { leader, membership, statuses }
+                .describe_awaited_replica(|state| state.ready_slots.len() >= required_count)
+        };
+        assert_eq!(describe_wait(vec![], 3).as_deref(), Some("ledger-2 does not vote yet"));
+        assert_eq!(describe_wait(vec![Slot(2)], 3), None);
+        assert_eq!([2, 4].map(|count| describe_wait(vec![], count)), [None, None]);
+    }
 
     #[test]
     fn removal_waits_only_for_another_replica_s_leaf_hashes_and_only_if_it_may_be_their_source() {
