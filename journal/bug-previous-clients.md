@@ -1,6 +1,6 @@
 # Commands and signers of 0.4.0 misreport what 0.5.0 has added
 
-**Found by** a model-made test of mixed releases, on real processes with replicas of release 0.5.0. **Open.**
+**Found by** a model-made test of mixed releases, on real processes with replicas of release 0.5.0.
 
 Each row showed in 3 of 3 runs, and not with the binary of 0.5.0. A failing command blames a gateway, after `timeout_ms`.
 
@@ -17,8 +17,17 @@ Release 0.4.0 parses `TokenRole` as a closed enum, and `LoginRule` with `deny_un
 
 A signer of 0.4.0 drops the new fields of `KeyStatus`, and the client defaults them to 0. The ledger still enforces the approvals.
 
-## Proposed fix
+## Fix
 
-Choose the reply's form by `User-Agent`, and refuse an old client's request to sign with an `nxp-ahab` key. Show an absent field as unknown. Let the client's parsers accept unknown roles, fields and error codes, so that the next release does not repeat this.
+| case | what the new side can tell | result |
+|---|---|---|
+| An old command lists new roles | Its `User-Agent` | 400 with `upgrade the client` |
+| An old command signs with a pinned `nxp-ahab` key | Its `User-Agent`, and the key's profile | The same, and no leaf is spent |
+| An old signer lists new roles | The wire version of its link | The replica refuses, with `upgrade the signer` |
+| An old signer reports a key | The absence of `required_approvals` | The command omits the new fields in JSON, and prints `unknown` |
 
-**Tests.** `known_issue_previous_release_revokes_a_token_beside_a_maintainer`, `known_issue_previous_release_signs_no_unhashed_file_for_nxp_ahab`, `known_issue_previous_release_signer_hides_no_required_approvals`
+Showing a maintainer as a signer would keep `token list` of 0.4.0 working, but is a wrong answer. Refusing an old signer's key status would stop `sign`, which reads it.
+
+**Cost.** A signer reads a key's status before an old client's pinned request, until it has seen that the key has signed. An old client cannot sign with a pinned `nxp-ahab` key even with the right options. `token revoke` without a team searches the lists, so it needs the team where those are refused. An old command that has revoked a token or deleted a rule then fails at its confirming list.
+
+**Tests.** `crates/leafsign/tests/cluster/previous_clients.rs`

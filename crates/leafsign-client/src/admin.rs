@@ -210,6 +210,8 @@ impl Client {
             Err(error) if is_own_token && error.get_code() == Some(ErrorCode::Unauthenticated) => {
                 Ok(())
             }
+            // A signer of release 0.4.0 cannot list every role, so its 204 must suffice.
+            Err(error) if error.get_code() == Some(ErrorCode::InvalidRequest) => Ok(()),
             tokens => check_deletion(tokens?.iter().any(|token| token.id == id), "token"),
         }
     }

@@ -281,6 +281,11 @@ impl AdminReply {
         };
         match &mut self {
             Self::Token(token) => convert_token(token),
+            Self::Tokens(page) if page.items.iter().any(|it| it.role.needs_version_5()) => {
+                let cause = "this signer's release cannot list the tokens of maintainers and approvers; \
+                             upgrade the signer";
+                return Err(Refusal::InvalidRequest(cause.into()));
+            }
             Self::Tokens(page) => page.items.iter_mut().for_each(convert_token),
             Self::CachedLogin { .. } => {
                 let cause =
@@ -457,7 +462,8 @@ pub struct KeyStatus {
     #[serde(default)]
     pub peak_leaves_per_second: u64,
     /// How many people must approve each signature.
-    #[serde(default)]
+    #[serde(default = "get_unknown_count", skip_serializing_if = "is_unknown_count")]
+    #[schema(default = 0)]
     pub required_approvals: u32,
     /// The team of those people. After a restore it can be null, and then only the approvers that
     /// the operator issues count.
@@ -471,7 +477,34 @@ pub struct KeyStatus {
     pub retired: bool,
 }
 
+/// A signer of release 0.4.0 omits `required_approvals`, and 0 would deny them.
+fn get_unknown_count() -> u32 {
+    u32::MAX
+}
+
+fn is_unknown_count(count: &u32) -> bool {
+    *count == get_unknown_count()
+}
+
 impl KeyStatus {
+    /// The fields that a signer of release 0.4.0 omits.
+    pub const ADDED_FIELD_NAMES: [&str; 9] = [
+        "recovery_leaves",
+        "skipped_by_import",
+        "prebuilt_leaves",
+        "prebuilt_leaves_fixed",
+        "peak_leaves_per_second",
+        "required_approvals",
+        "approver_team",
+        "retires_at_ms",
+        "retired",
+    ];
+
+    /// Returns false if the values of [`Self::ADDED_FIELD_NAMES`] are unknown.
+    pub fn is_complete(&self) -> bool {
+        !is_unknown_count(&self.required_approvals)
+    }
+
     /// Returns how many new messages the key can sign without a release or a new generation.
     pub fn count_usable_leaves(&self) -> u64 {
         let unusable_count = self.recovery_leaves + self.held_leaves;

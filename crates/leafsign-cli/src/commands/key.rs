@@ -144,17 +144,18 @@ pub async fn run(
     options: &GlobalOptions,
 ) -> anyhow::Result<ExitCode> {
     let print_state = |status: KeyStatus| {
-        print_result(options, &status, |key| format!("{} is {}", key.name, format_state(key)))
+        print_status(options, &status, |key| format!("{} is {}", key.name, format_state(key)))
     };
     match action {
         Action::Create(args) => create_key(client, args, options).await,
         Action::Import(args) => import_key(client, args, options).await,
         Action::List => {
             let keys = client.list_keys().await?;
-            print_result(options, &json!({ "keys": keys }), |_| format_keys(&keys))
+            let documents = Vec::from_iter(keys.iter().map(convert_to_json));
+            print_result(options, &json!({ "keys": documents }), |_| format_keys(&keys))
         }
         Action::Status { name } => {
-            print_result(options, &client.get_key(&name).await?, format_status)
+            print_status(options, &client.get_key(&name).await?, format_status)
         }
         Action::Public(args) => write_public_key(client, args, options).await,
         Action::Update {
@@ -175,11 +176,11 @@ pub async fn run(
                 required_approvals: require_approvals,
                 approver_team,
             };
-            print_result(options, &client.update_key(&name, &update).await?, format_status)
+            print_status(options, &client.update_key(&name, &update).await?, format_status)
         }
         Action::Release { name, keep } => {
             let update = KeyUpdate { held_leaves: Some(keep), ..KeyUpdate::default() };
-            print_result(options, &client.update_key(&name, &update).await?, format_status)
+            print_status(options, &client.update_key(&name, &update).await?, format_status)
         }
         Action::Retire { name, cancel: true, .. } => {
             print_state(client.cancel_retirement(&name).await?)
@@ -218,7 +219,7 @@ async fn create_key(
     };
     body.parse_params().map_err(|refusal| UsageError(refusal.to_string()))?;
     let result = wait_for_build(client.create_key(&body)).await;
-    print_result(options, &result?, |key| {
+    print_status(options, &result?, |key| {
         format_status(key)
             + &profile.map(|profile| format_next_steps(profile, &key.name)).unwrap_or_default()
     })
@@ -230,7 +231,7 @@ async fn import_key(
     options: &GlobalOptions,
 ) -> anyhow::Result<ExitCode> {
     let status = wait_for_build(client.import_key(&args.name, &args.create_body()?)).await?;
-    print_result(options, &status, |key| {
+    print_status(options, &status, |key| {
         format!(
             "{}\n\nThe key starts at leaf {}. Take a backup, make sure that no other copy of it can sign, \
              and run `leafsign key unfreeze {}`.",
@@ -290,6 +291,26 @@ fn format_keys(keys: &[KeyStatus]) -> String {
         ]
     });
     format_table_with_header(["KEY", "STATE", "PARAMS", "HASH", "SPENT", "REMAINING"], rows)
+}
+
+fn print_status(
+    options: &GlobalOptions,
+    key: &KeyStatus,
+    format_text: impl FnOnce(&KeyStatus) -> String,
+) -> anyhow::Result<ExitCode> {
+    match key.is_complete() {
+        true => print_result(options, key, format_text),
+        false => print_result(options, &convert_to_json(key), |_| format_text(key)),
+    }
+}
+
+/// Omits the fields that the signer has not reported.
+fn convert_to_json(key: &KeyStatus) -> serde_json::Value {
+    let mut document = json!(key);
+    if let Some(fields) = document.as_object_mut().filter(|_| !key.is_complete()) {
+        fields.retain(|name, _| !KeyStatus::ADDED_FIELD_NAMES.contains(&name.as_str()));
+    }
+    document
 }
 
 fn format_status(key: &KeyStatus) -> String {
@@ -354,7 +375,12 @@ fn format_status(key: &KeyStatus) -> String {
         ("restore cost", format!("{restore_cost} skipped by a restore of any age")),
         ("created", format_time(key.created_at_ms)),
     ];
-    format_table(rows.map(|(label, value)| [label.into(), value]))
+    format_table(rows.map(|(label, value)| match label {
+        "approvals" | "  r recovery" | "usable" if !key.is_complete() => {
+            [label.into(), "unknown: this signer's release does not report it".into()]
+        }
+        _ => [label.into(), value],
+    }))
 }
 
 fn format_quorum(key: &KeyStatus) -> String {

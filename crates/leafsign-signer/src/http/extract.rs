@@ -51,6 +51,7 @@ pub(super) struct Caller {
     pub api: Arc<Api>,
     pub connection: Arc<Account>,
     pub is_http2: bool,
+    pub is_old_client: bool,
     pub token_hash: TokenHash,
     pub client: Client,
     /// The core's when the request's head arrived.
@@ -118,6 +119,7 @@ impl Caller {
             api: api.clone(),
             connection,
             is_http2,
+            is_old_client: super::headers::is_old_client(headers),
             token_hash,
             client,
             discontinuity_count,

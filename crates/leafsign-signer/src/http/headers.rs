@@ -1,7 +1,8 @@
 //! Request headers that decide what is signed.
 
 use axum::http::header::{
-    ACCEPT, AUTHORIZATION, CONTENT_ENCODING, CONTENT_RANGE, CONTENT_TYPE, EXPECT, TRANSFER_ENCODING,
+    ACCEPT, AUTHORIZATION, CONTENT_ENCODING, CONTENT_RANGE, CONTENT_TYPE, EXPECT,
+    TRANSFER_ENCODING, USER_AGENT,
 };
 use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use base64::Engine as _;
@@ -139,6 +140,12 @@ pub(super) fn find_expected_key(headers: &HeaderMap) -> ApiResult<ExpectedKey> {
         )
     })?;
     Ok(ExpectedKey::Sha256(digest))
+}
+
+/// Returns whether the sender is a leafsign client from before release 0.5.0.
+pub(super) fn is_old_client(headers: &HeaderMap) -> bool {
+    let version = headers.get(USER_AGENT).and_then(|it| it.as_bytes().strip_prefix(b"leafsign/0."));
+    matches!(version, Some([b'0'..=b'4', b'.', ..]))
 }
 
 pub(super) fn find_annotations(headers: &HeaderMap) -> ApiResult<Attributes> {

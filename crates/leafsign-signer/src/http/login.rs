@@ -114,9 +114,9 @@ async fn create_login_rule(
     responses((status = OK, description = "Every rule, in name order", body = LoginRuleList), ApiError)
 )]
 async fn list_login_rules(caller: Caller, _: Query<NoFields>) -> ApiResult<Json<LoginRuleList>> {
-    Ok(Json(LoginRuleList {
-        rules: call_ledger!(caller, AdminRequest::ListLoginRules, LoginRules),
-    }))
+    let rules = call_ledger!(caller, AdminRequest::ListLoginRules, LoginRules);
+    caller.check_can_list(rules.iter().any(|it| it.role.is_some()), "the login rules of people")?;
+    Ok(Json(LoginRuleList { rules }))
 }
 
 /// Delete a login rule and the tokens that it has issued, on every signer (admin)

@@ -19,6 +19,7 @@ mod keys;
 mod linger;
 mod listener;
 mod login;
+mod old_clients;
 mod openapi;
 mod own_token;
 mod pages;

@@ -143,6 +143,7 @@ impl SignCall {
     pub async fn sign_body(mut self, body: Body) -> ApiResult<Response> {
         let (caller, key_name) = (&mut self.caller, self.request.key_name.clone());
         check_key(caller, &key_name, self.format).await?;
+        caller.check_knows_profile(&key_name, self.request.expected_key).await?;
         let (message, digest) = receive_message(caller, &key_name, body).await?;
         let requests = [(add_digest(self.request, digest), message)];
         let pending = caller.request_signatures(requests).await.swap_remove(0);
@@ -190,6 +191,7 @@ async fn sign_batch(
     let (head, body) = request.into_parts();
     let template = create_template(&caller, &key_name, &head.headers)?;
     check_key(&caller, &key_name, format).await?;
+    caller.check_knows_profile(&key_name, template.expected_key).await?;
     let (bytes, mut allocation) =
         receive_bytes(&mut caller, Some(&key_name), body, MAX_BATCH_BODY_BYTES).await?;
     // Admission and the allocation precede parsing, which would make a refusal far more costly.

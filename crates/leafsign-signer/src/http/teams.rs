@@ -249,7 +249,11 @@ async fn fetch_tokens(
     team: String,
     page: PageRequest,
 ) -> ApiResult<Page<TokenStatus>> {
-    Ok(call_ledger!(caller, AdminRequest::ListTokens { team, page: Appended(Some(page)) }, Tokens))
+    let request = AdminRequest::ListTokens { team, page: Appended(Some(page)) };
+    let page = call_ledger!(caller, request, Tokens);
+    let has_new_role = page.items.iter().any(|token| token.role.needs_version_5());
+    caller.check_can_list(has_new_role, "the tokens of maintainers and approvers")?;
+    Ok(page)
 }
 
 async fn encode_teams(caller: &Caller, page: Page<TeamStatus>) -> Response {

@@ -24,7 +24,6 @@ mod certificates_foreign;
 mod commands;
 mod commands_admin;
 mod commands_files;
-mod commands_known_issues;
 mod commands_limits;
 mod delayed_calls;
 mod deploy_files;

@@ -250,7 +250,8 @@ fn old_signers_refuse_what_lacks_an_approval() {
         fixture.run_shell("leafsign cluster admin-token create --role approver --owner alice");
     let old_client = cluster.create_client_for(0);
     fixture.runtime.block_on(async {
-        assert!(old_client.list_tokens("admin").await.unwrap().len() > 1);
+        let error = old_client.list_tokens("admin").await.unwrap_err().to_string();
+        assert!(error.contains("upgrade the signer"), "{error}");
         old_client.with_token(&approver).unwrap().get_key("key").await.unwrap();
         let spec =
             TeamSpec { name: "boot".into(), keys: vec!["key".into()], ..TeamSpec::default() };
