@@ -13,7 +13,9 @@ const MAGIC: &[u8] = b"leafsign";
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum FormatError {
-    #[error("is damaged, or belongs to a cluster with another key-encryption key")]
+    #[error(
+        "is damaged, or belongs to a cluster with another key-encryption key, such as a later one that this secret lacks"
+    )]
     Unauthentic,
     #[error("has format version {0}, which this build does not read")]
     UnsupportedVersion(u8),
