@@ -11,7 +11,7 @@
 
 Recording a whole array would not fit the 1,700 bytes of a login's claims. Recording one element fails when two rules match different groups, so several matching elements are kept too.
 
-The lifetime tells the two kinds of token apart without a new field, so it also covers existing tokens. A created token with a lifetime of exactly one hour counts as a login, and is removed like one.
+The lifetime tells the two kinds of token apart without a new field, so it also covers existing tokens. A created token of exactly one hour [gets 1 ms less](bug-small-access-limits.md).
 
 **Cost.** One person can no longer log in more than 1,000 times in two hours to one team.
 

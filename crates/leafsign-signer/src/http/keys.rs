@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
-use axum::http::header::{CONTENT_TYPE, USER_AGENT};
+use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use leafsign_formats::{PublicKeyFormat, encode_public_key};
@@ -133,15 +133,11 @@ async fn import_key(
     get, path = "/v1/keys", tag = "keys", params(PageQuery),
     responses((status = OK, description = "One page, in name order", body = KeyPage), ApiError)
 )]
-async fn list_keys(
-    caller: Caller,
-    Query(query): Query<PageQuery>,
-    headers: HeaderMap,
-) -> ApiResult<Response> {
+async fn list_keys(caller: Caller, Query(query): Query<PageQuery>) -> ApiResult<Response> {
     let limit = check_page_len(query.limit, MAX_PAGE_ITEM_COUNT)?;
     let mut page = call_ledger!(caller, AdminRequest::ListKeys { after: query.after, limit }, Keys);
-    // That release fails on a profile that it lacks. It signs by a single key's status, not by the list.
-    if headers.get(USER_AGENT).is_some_and(|value| value.as_bytes().starts_with(b"leafsign/0.4.")) {
+    // Release 0.4.0 fails on a profile that it lacks. It signs by a single key's status, not by the list.
+    if caller.is_old_client {
         page.keys.iter_mut().for_each(|key| _ = key.profile.take_if(|it| it.needs_version_5()));
     }
     Ok(encode_page(&caller, page).await)
