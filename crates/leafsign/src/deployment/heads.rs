@@ -1,13 +1,14 @@
 //! Which store holds which head after a change of a spec without `head_stores`.
 //!
 //! A spec does not state its stores' regions. Their order gives a new cluster its placement. Afterwards
-//! a store belongs to the region whose head it has held, wherever the list has it.
+//! a store belongs to the region whose head it has held, wherever the list has it. A new store in the
+//! position of one that is gone takes over its heads.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use leafsign_ledger::reservations::compute_store_id;
-use leafsign_process::config::load_toml;
+use leafsign_process::config::{load_toml, read_text};
 use leafsign_protocol::Slot;
 use leafsign_protocol::operator::ReplicaStatus;
 use serde::{Deserialize, Serialize};
@@ -16,12 +17,17 @@ use super::registry::AUTHORITY_DIRECTORY;
 use crate::files::{SECRET_MODE, replace_file};
 
 const PLACEMENT_FILE: &str = "heads.toml";
+/// The stores' URLs, one per line. Release 0.5.0 would refuse another field in [`PLACEMENT_FILE`].
+const ORDER_FILE: &str = "store-order";
 
 /// The heads of a cluster before a change. Without any, the order of the stores decides.
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HeadPlacement {
     heads: Vec<PlacedHead>,
+    /// In the order of the spec. Empty if that is unknown.
+    #[serde(skip)]
+    store_urls: Vec<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,13 +46,25 @@ impl HeadPlacement {
     /// Returns the placement of the latest run, if that has recorded one.
     pub fn load(output_directory: &Path) -> anyhow::Result<Option<Self>> {
         let path = get_path(output_directory);
-        Ok(path.exists().then(|| load_toml(&path)).transpose()?)
+        let Some(placement) = path.exists().then(|| load_toml::<Self>(&path)).transpose()? else {
+            return Ok(None);
+        };
+        let path = path.with_file_name(ORDER_FILE);
+        let text = path.exists().then(|| read_text(&path)).transpose()?.unwrap_or_default();
+        Ok(Some(placement.with_store_order(text.lines().map(String::from).collect())))
     }
 
     /// Returns the placement that a replica has applied.
     pub fn from_status(status: &ReplicaStatus) -> Self {
         let urls = status.membership.0.iter().flat_map(|membership| &membership.head_urls);
-        Self::from_urls(urls, &status.regions.0)
+        let store_urls = status.stores.iter().map(|store| store.url.clone()).collect();
+        Self::from_urls(urls, &status.regions.0).with_store_order(store_urls)
+    }
+
+    /// Ignores an order that lacks the store of a head, since it is then of another time.
+    pub(super) fn with_store_order(self, store_urls: Vec<String>) -> Self {
+        let is_complete = self.heads.iter().all(|it| find_store(&store_urls, &it.store).is_some());
+        Self { store_urls: if is_complete { store_urls } else { Vec::new() }, ..self }
     }
 
     /// Adds the heads of `present` in the stores that this placement lacks. A run can return to those
@@ -65,7 +83,9 @@ impl HeadPlacement {
     }
 
     pub(super) fn save(&self, output_directory: &Path) -> anyhow::Result<()> {
-        replace_file(&get_path(output_directory), &toml::to_string(self)?, SECRET_MODE)
+        let path = get_path(output_directory);
+        replace_file(&path, &toml::to_string(self)?, SECRET_MODE)?;
+        replace_file(&path.with_file_name(ORDER_FILE), &self.store_urls.join("\n"), SECRET_MODE)
     }
 
     /// Returns an index into `urls` for each of `ledgers`, which are in the order of the spec. Returns
@@ -75,8 +95,10 @@ impl HeadPlacement {
         ledgers: &[Ledger<'_>],
         urls: &[String],
     ) -> Option<Vec<usize>> {
+        let is_positional = self.keeps_positions(ledgers, urls);
         let find_store = |head: &PlacedHead| {
-            urls.iter().position(|url| compute_store_id(url) == compute_store_id(&head.store))
+            let replaced = is_positional.then(|| find_store(&self.store_urls, &head.store));
+            find_store(urls, &head.store).or(replaced.flatten())
         };
         let mut store_regions = BTreeMap::new();
         for head in &self.heads {
@@ -120,6 +142,16 @@ impl HeadPlacement {
         stores.into_iter().collect()
     }
 
+    /// Returns whether `urls` only replace stores in their positions, and no ledger is new.
+    fn keeps_positions(&self, ledgers: &[Ledger<'_>], urls: &[String]) -> bool {
+        let is_in_place = |(index, url): (usize, &String)| {
+            find_store(&self.store_urls, url).is_none_or(|previous_index| previous_index == index)
+        };
+        urls.len() == self.store_urls.len()
+            && urls.iter().enumerate().all(is_in_place)
+            && ledgers.iter().all(|(slot, _)| self.heads.iter().any(|head| head.slot == *slot))
+    }
+
     /// Both lists are by slot.
     pub(super) fn from_urls<'a>(
         head_urls: impl Iterator<Item = &'a String>,
@@ -131,7 +163,7 @@ impl HeadPlacement {
             store: url.clone(),
         };
         let heads = (0..=u8::MAX).zip(head_urls).filter(|(_, url)| !url.is_empty());
-        Self { heads: heads.map(create_head).collect() }
+        Self { heads: heads.map(create_head).collect(), store_urls: Vec::new() }
     }
 
     /// Returns the name that the region of `head` has in `ledgers`, also after a rename.
@@ -162,6 +194,11 @@ fn choose_ledgers(
         chosen.extend(next);
     }
     chosen
+}
+
+/// Returns the index of the store `url` in `urls`.
+pub(super) fn find_store(urls: &[String], url: &str) -> Option<usize> {
+    urls.iter().position(|other| compute_store_id(other) == compute_store_id(url))
 }
 
 fn get_path(output_directory: &Path) -> PathBuf {
@@ -207,6 +244,24 @@ mod tests {
         ] {
             let placed = place_heads(previous, ledgers, stores);
             assert_eq!(placed.as_deref(), Some(expected), "{previous:?}, {ledgers}, {stores}");
+        }
+    }
+
+    #[test]
+    fn gives_a_new_store_the_heads_of_the_one_in_its_position() {
+        let format_urls =
+            |names: &str| Vec::from_iter(names.chars().map(|it| format!("file:///{it}")));
+        let regions = Vec::from_iter(GROWN.1.chars().map(String::from));
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::create_dir(directory.path().join(AUTHORITY_DIRECTORY)).unwrap();
+        let placement = HeadPlacement::from_urls(format_urls(GROWN.0).iter(), &regions);
+        placement.with_store_order(format_urls("abcABC")).save(directory.path()).unwrap();
+        let placement = HeadPlacement::load(directory.path()).unwrap().unwrap();
+        let ledgers = [(0, "x"), (3, "x"), (1, "y"), (4, "y"), (2, "z"), (5, "z")];
+        let ledgers = ledgers.map(|(slot, region)| (Slot(slot), region));
+        for stores in ["aecDBC", "defDEF"] {
+            let indexes = placement.place_heads(&ledgers, &format_urls(stores));
+            assert_eq!(indexes, Some(vec![0, 3, 1, 4, 2, 5]), "{stores}");
         }
     }
 

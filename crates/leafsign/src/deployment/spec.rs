@@ -178,6 +178,7 @@ impl Spec {
             self.get_store_layout().head_urls.iter(),
             &self.list_ledger_regions(),
         )
+        .with_store_order(self.get_store_layout().record_urls)
     }
 
     pub fn list_nodes(&self) -> impl Iterator<Item = &Node> {
