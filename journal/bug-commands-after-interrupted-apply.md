@@ -1,12 +1,13 @@
-# Two commands misjudged the cluster after an interrupted `cluster apply`
+# The commands and the runbooks misjudged the cluster after an interrupted `cluster apply`
 
 **Found by** model-made tests of interrupted changes.
 
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | A rerun asked for the repair of a healthy replica. | The first plan took each replica that was not ready for a broken one. Only the later steps waited. | The command waits if the leader has contact with that replica, its head has no error, and a plan exists once it is ready. | `plan_waits_for_a_replica_that_is_not_ready_unless_it_is_missing` |
-| `cluster move-stores` said `no replica answers`. | `operator.toml` listed only removed replicas. Every other command of the operator had the same fault. | If none of them answers during an unfinished change, a command also dials the addresses that the authority has recorded. | `reaches_the_replicas_after_an_unfinished_change_has_replaced_them_all` |
+| `cluster move-stores` said `no replica answers`. After a loss of the disks, `recover` found no majority, or only the former stores. `cluster init` exited with 0, but wrote neither the new ledgers nor the stores of a generation. | Only the end of `cluster apply` wrote the layout, and `cluster init` kept the one from before the change. The log had the addresses, but a restore has lost it. | `cluster apply` saves the layout after each step, and as soon as an addition is logged. It rewrites the operators' files, and `cluster init` writes that layout for the nodes. Other stores in the spec are taken, unless they are those to which the change has not moved yet. | `members::interrupted` |
+| Stores that were replaced in their positions got the heads of other regions, so a region's loss stopped signing. | The authority had no positions, and gave new stores to the ledgers in the spec's order. | It saves the order of the stores. A new one takes the heads of the one in its position, unless a ledger is new or another store has changed its position. | `gives_a_new_store_the_heads_of_the_one_in_its_position` |
 
-To dial those addresses always would show a replica that was never added as a missing one. To rewrite `operator.toml` at each step would leave a window between the step and the write.
+**Options for the layout.** The ledgers of both specs in every file would give a generation a voter that never started. To write an addition before its request has the same fault if the request is lost, since the files define the replicas of a cluster that has never changed. So a kill between the addition's entry and the next poll, 0.1 s later, still needs a spec with the slots.
 
 The first case needs a rerun within a second, so its test is one of the rule, without processes.

@@ -35,9 +35,8 @@ pub use self::lock::DirectoryLock;
 use self::registry::{AUTHORITY_DIRECTORY, KEY_ENCRYPTION_KEY_FILE, Registry};
 pub use self::slots::change_slots;
 pub use self::spec::{Node, Spec};
-use self::unfinished_change::{
-    has_unfinished_change, keep_layout, record_change_end, record_change_start, select_slots,
-};
+pub use self::unfinished_change::{UnfinishedChange, record_store_move};
+use self::unfinished_change::{has_unfinished_change, record_change_end, select_slots};
 use crate::files::{PUBLIC_MODE, SECRET_MODE, replace_file};
 use crate::node::{HEADS_FIELD, HEADS_FILE, KEY_FILE_FIELD, LedgerConfig, STORES_FIELD};
 use crate::operator::OperatorConfig;
@@ -76,7 +75,7 @@ pub struct Report {
 }
 
 impl Changes<'_> {
-    /// Returns whether the files keep their ledgers and stores, since a `cluster apply` is changing those.
+    /// Returns whether the files get the cluster's layout instead of the spec's, since a `cluster apply` is changing it.
     pub fn keeps_layout(&self, output_directory: &Path) -> bool {
         !self.may_move_ledgers && has_unfinished_change(output_directory)
     }
@@ -106,9 +105,10 @@ pub fn write_deployment(
     }
     check_ledger_moves(&addresses, registry.get_ledger_addresses(), changes)?;
     registry.set_ledger_addresses(addresses.clone())?;
-    let adapt_config = |path: &Path, config| match keeps_layout {
-        true => keep_layout(path, config, &addresses),
-        false => Ok(config),
+    let change = UnfinishedChange::load(output_directory)?.filter(|_| keeps_layout);
+    let adapt_config = |path: &Path, config| match &change {
+        Some(change) => change.adapt_config(spec, path, config, &addresses),
+        None => Ok(config),
     };
     // As in release 0.4.0, the order of the stores decides until `cluster apply` has run.
     if !keeps_layout
@@ -155,14 +155,8 @@ pub fn write_deployment(
             write_node_config(&path, adapt_config(&path, load_toml(&path)?)?)?;
         }
     }
-    for (_, name) in OPERATORS {
-        let tls = list_tls_files(Path::new(name));
-        let config =
-            Table::try_from(OperatorConfig { ledgers: spec.list_ledger_addresses(), tls })?;
-        let path = output_directory.join(name).with_extension("toml");
-        let text = toml::to_string(&adapt_config(&path, config)?)?;
-        replace_file(&path, &format!("{HEADER}{text}"), PUBLIC_MODE)?;
-    }
+    let present_addresses = change.as_ref().map(|change| change.select_addresses(&addresses));
+    write_operator_files(output_directory, present_addresses.unwrap_or(addresses))?;
     // Some programs refuse a file with a revocation list, so clients get one only if they need it.
     let client_trust_file =
         if registry.has_revocations() { &trust_file } else { &registry.ca_certificate };
@@ -174,6 +168,30 @@ pub fn write_deployment(
     Ok(report)
 }
 
+/// Saves what `cluster apply` has observed, so that the operator's commands and a restore find the
+/// replicas if it stops now.
+pub fn record_change_progress(
+    output_directory: &Path,
+    change: &UnfinishedChange,
+) -> anyhow::Result<()> {
+    if UnfinishedChange::load(output_directory)?.is_some_and(|saved| saved != *change) {
+        let addresses = change.select_addresses(&read_ledger_addresses(output_directory)?);
+        write_operator_files(output_directory, addresses)?;
+        change.save(output_directory)?;
+    }
+    Ok(())
+}
+
+fn write_operator_files(output_directory: &Path, addresses: Vec<String>) -> anyhow::Result<()> {
+    for (_, name) in OPERATORS {
+        let tls = list_tls_files(Path::new(name));
+        let config = Table::try_from(OperatorConfig { ledgers: addresses.clone(), tls })?;
+        let path = output_directory.join(name).with_extension("toml");
+        replace_file(&path, &format!("{HEADER}{}", toml::to_string(&config)?), PUBLIC_MODE)?;
+    }
+    Ok(())
+}
+
 /// Writes the directories of the nodes that have none and of the ledgers in `added_slots`, and leaves
 /// the running nodes' files as they are. `addresses` has the ledgers of the spec and those that still
 /// run. Returns the nodes that get a certificate.
@@ -182,6 +200,7 @@ pub fn write_new_nodes(
     output_directory: &Path,
     addresses: Vec<String>,
     added_slots: SlotSet,
+    change: &UnfinishedChange,
 ) -> anyhow::Result<Vec<String>> {
     let configs: Vec<_> =
         spec.list_nodes().map(|node| create_node_config(spec, node)).collect::<Result<_, _>>()?;
@@ -193,7 +212,8 @@ pub fn write_new_nodes(
          `leafsign cluster init` with the spec of the running cluster, and install its files"
     );
     if !added_slots.is_empty() || addresses != spec.list_ledger_addresses() {
-        record_change_start(output_directory)?;
+        write_operator_files(output_directory, change.select_addresses(&addresses))?;
+        change.save(output_directory)?;
     }
     registry.set_ledger_addresses(addresses)?;
     spec.get_head_placement().save(output_directory)?;
@@ -237,14 +257,27 @@ pub fn load_deployed_spec(
     changes: &Changes,
 ) -> anyhow::Result<Spec> {
     let (spec, recorded) = (Spec::load(path)?, read_ledger_addresses(output_directory)?);
-    let heads = HeadPlacement::load(output_directory)?.unwrap_or_default();
+    let mut heads = HeadPlacement::load(output_directory)?.unwrap_or_default();
+    let change = UnfinishedChange::load(output_directory)?;
+    if let Some(change) = &change {
+        heads = change.get_head_placement().with_other_stores(heads);
+    }
     let replaced_indexes =
         Vec::from_iter((0..recorded.len()).filter(|it| changes.replaces_ledger(*it)));
-    let spec = match changes.keeps_layout(output_directory) {
-        true => {
+    let spec = match change {
+        None => spec.with_present_slots(&recorded, &heads)?,
+        Some(change) if changes.may_move_ledgers => {
+            let mut addresses = change.select_addresses(&recorded);
+            let slots = SlotSet::from_addresses(&addresses);
+            // The certificates of the other slots have been issued.
+            addresses.resize(recorded.len(), REMOVED_ADDRESS.into());
+            spec.with_present_slots(&addresses, &heads).with_context(|| {
+                format!("a `leafsign cluster apply` is unfinished, and the spec needs a machine for each of {slots}")
+            })?
+        }
+        Some(_) => {
             spec.with_slots(|entries, it| select_slots(entries, it, &replaced_indexes), &recorded)?
         }
-        false => spec.with_present_slots(&recorded, &heads)?,
     };
     let has_unknown_slot = !recorded.is_empty()
         && spec.get_slots().iter().any(|it| usize::from(it.0) >= recorded.len());

@@ -1,31 +1,124 @@
 //! What `cluster init` and `cluster replace` may write while a `cluster apply` is unfinished.
 //!
 //! The authority then records the ledgers of the previous spec and of the new one, and either may vote.
-//! So both specs are accepted. Only `cluster apply` changes the layout in the files, and revokes the nodes
-//! that a spec lacks.
+//! So both specs are accepted. The files get the layout that the cluster had at the last step of the
+//! change, which a restore needs. Only `cluster apply` revokes the nodes that a spec lacks.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use leafsign_ledger::reservations::compute_store_ids;
 use leafsign_process::config::load_toml;
 use leafsign_protocol::REMOVED_ADDRESS;
+use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
+use super::heads::{HeadPlacement, find_store};
 use super::registry::AUTHORITY_DIRECTORY;
 use super::slots::LedgerEntry;
+use super::spec::Spec;
 use crate::files::{SECRET_MODE, replace_file};
 use crate::node::{HEADS_FIELD, STORES_FIELD};
 
 const MARKER_FILE: &str = "unfinished-change";
 const LAYOUT_FIELDS: [&str; 4] = ["ledgers", "regions", STORES_FIELD, HEADS_FIELD];
 
-pub fn has_unfinished_change(output_directory: &Path) -> bool {
+/// The cluster as `cluster apply` has last seen it.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct UnfinishedChange {
+    /// By slot, and empty for one that the log does not have.
+    pub head_urls: Vec<String>,
+    /// By slot, as far as the leader knows them.
+    pub regions: Vec<String>,
+    pub store_urls: Vec<String>,
+    /// The stores of the new spec, while no move to them can have begun.
+    pub unused_store_urls: Vec<String>,
+}
+
+impl UnfinishedChange {
+    pub(super) fn load(output_directory: &Path) -> anyhow::Result<Option<Self>> {
+        let path = get_marker_path(output_directory);
+        Ok(path.exists().then(|| load_toml(&path)).transpose()?)
+    }
+
+    pub(super) fn save(&self, output_directory: &Path) -> anyhow::Result<()> {
+        let header =
+            "# `leafsign cluster apply` has begun to change the ledgers, and has not finished.";
+        let text = format!("{header}\n{}", toml::to_string(self)?);
+        replace_file(&get_marker_path(output_directory), &text, SECRET_MODE)
+    }
+
+    /// Returns those of `addresses` whose slots the log has.
+    pub(super) fn select_addresses(&self, addresses: &[String]) -> Vec<String> {
+        let select = |(url, address): (&String, &String)| match url.is_empty() {
+            true => REMOVED_ADDRESS.into(),
+            false => address.clone(),
+        };
+        self.head_urls.iter().zip(addresses).map(select).collect()
+    }
+
+    pub(super) fn get_head_placement(&self) -> HeadPlacement {
+        HeadPlacement::from_urls(self.head_urls.iter(), &self.regions)
+            .with_store_order(self.store_urls.clone())
+    }
+
+    /// Returns `config`, which is for the file at `path`, with this layout. `addresses` are by slot.
+    pub(super) fn adapt_config(
+        &self,
+        spec: &Spec,
+        path: &Path,
+        mut config: Table,
+        addresses: &[String],
+    ) -> anyhow::Result<Table> {
+        let slot_index = config.get("slot").and_then(Value::as_integer).map(|it| it as usize);
+        if slot_index.is_some_and(|it| self.head_urls.get(it).is_none_or(String::is_empty)) {
+            return keep_layout(path, config, addresses);
+        }
+        config.insert("ledgers".into(), self.select_addresses(addresses).into());
+        if slot_index.is_none() {
+            return Ok(config);
+        }
+        let (store_urls, head_stores) = self.choose_stores(spec);
+        config.insert(STORES_FIELD.into(), store_urls.into());
+        config.insert(HEADS_FIELD.into(), Value::try_from(head_stores)?);
+        if config.contains_key("regions") || self.regions.iter().any(|name| !name.is_empty()) {
+            let lists = [spec.list_ledger_regions(), self.regions.clone()];
+            let find_region = |index: usize| {
+                let mut names = lists.iter().filter_map(|names| names.get(index));
+                names.find(|name| !name.is_empty()).cloned().unwrap_or_default()
+            };
+            let regions = Vec::from_iter((0..self.head_urls.len()).map(find_region));
+            config.insert("regions".into(), regions.into());
+        }
+        Ok(config)
+    }
+
+    /// Returns the stores, and by slot the index of its head's store. A spec with other stores than
+    /// the cluster has or was to get names those of a move, or of a new generation.
+    fn choose_stores(&self, spec: &Spec) -> (Vec<String>, Vec<usize>) {
+        let layout = spec.get_store_layout();
+        let is_known = [&self.store_urls, &self.unused_store_urls]
+            .iter()
+            .any(|urls| compute_store_ids(urls) == compute_store_ids(&layout.record_urls));
+        let urls = if is_known { &self.store_urls } else { &layout.record_urls };
+        let choose_store = |(index, url): (usize, &String)| {
+            let find_in_spec = || find_store(urls, layout.head_urls.get(index)?);
+            let present_index = find_store(&self.store_urls, url);
+            (find_store(urls, url).or_else(find_in_spec))
+                .unwrap_or(present_index.unwrap_or(index) % urls.len())
+        };
+        (urls.clone(), self.head_urls.iter().enumerate().map(choose_store).collect())
+    }
+}
+
+pub(super) fn has_unfinished_change(output_directory: &Path) -> bool {
     get_marker_path(output_directory).exists()
 }
 
-pub(super) fn record_change_start(output_directory: &Path) -> anyhow::Result<()> {
-    let text = "`leafsign cluster apply` has begun to change the ledgers, and has not finished.\n";
-    replace_file(&get_marker_path(output_directory), text, SECRET_MODE)
+/// Call it before the request for a move of the stores.
+pub fn record_store_move(output_directory: &Path) -> anyhow::Result<()> {
+    let Some(change) = UnfinishedChange::load(output_directory)? else { return Ok(()) };
+    UnfinishedChange { unused_store_urls: Vec::new(), ..change }.save(output_directory)
 }
 
 pub(super) fn record_change_end(output_directory: &Path) -> anyhow::Result<()> {
@@ -62,12 +155,8 @@ pub(super) fn select_slots(
 }
 
 /// Returns `config` with the layout of the file at `path`, if that exists. Its ledgers get the `addresses`
-/// of their slots.
-pub(super) fn keep_layout(
-    path: &Path,
-    mut config: Table,
-    addresses: &[String],
-) -> anyhow::Result<Table> {
+/// of their slots. It is for a ledger that the log does not have yet, or any more.
+fn keep_layout(path: &Path, mut config: Table, addresses: &[String]) -> anyhow::Result<Table> {
     if !path.exists() {
         return Ok(config);
     }

@@ -128,8 +128,8 @@ pub async fn run_replace(args: ReplaceArgs, options: &GlobalOptions) -> anyhow::
 fn warn_of_unfinished_change(changes: &Changes, directory: &Path) {
     if changes.keeps_layout(directory) {
         eprintln!(
-            "warning: a `leafsign cluster apply` is unfinished. Until it has finished, the files keep their \
-             ledgers and stores, and the nodes that this spec lacks are neither revoked nor renewed. Copy \
+            "warning: a `leafsign cluster apply` is unfinished. Until it has finished, the files list the \
+             ledgers of its last step, and the nodes that this spec lacks are neither revoked nor renewed. Copy \
              their directories too."
         );
     }

@@ -8,7 +8,7 @@ use leafsign_protocol::operator::{MoveOptions, OperatorRequest, ReplicaStatus, S
 use leafsign_store::StoreUrl;
 
 use super::status::ClusterStatus;
-use crate::deployment::{HeadPlacement, Spec};
+use crate::deployment::{HeadPlacement, Spec, record_store_move};
 use crate::files::get_parent_directory;
 use crate::operator::{Operator, OperatorOptions};
 use crate::output::print_result;
@@ -111,6 +111,7 @@ pub async fn run_move(args: MoveArgs, options: &GlobalOptions) -> anyhow::Result
         Appended(MoveOptions { head_stores: head_stores.clone(), are_stores_lost: false, slots });
     let create_request =
         || OperatorRequest::MoveStores { urls: urls.clone(), options: move_options.clone() };
+    record_store_move(get_parent_directory(&args.operator.operator_config))?;
     operator.call_cluster(create_request).await?;
     let has_moved = |status: &ReplicaStatus| uses_stores(status, &reservation_stores, &head_stores);
     let is_finished = |status: &ClusterStatus| {

@@ -2,6 +2,7 @@
 
 mod deployment_issues;
 mod fixture;
+mod interrupted;
 mod removed;
 mod replacements;
 mod steps;

@@ -1,6 +1,6 @@
 //! `leafsign cluster apply`: brings a running cluster's replicas and stores to those of a spec.
 //!
-//! The command keeps no state but the new ledgers' slots and stores. The log holds each step that has begun, and
+//! The command keeps no state but the new ledgers' slots and stores, and the layout that it has last seen. The log holds each step that has begun, and
 //! the leaders finish it, so a rerun plans the rest.
 
 mod plan;
@@ -19,8 +19,8 @@ use self::progress::{Observation, wait_for_cluster};
 use super::init::{find_output_directory, print_report};
 use crate::GlobalOptions;
 use crate::deployment::{
-    Changes, DirectoryLock, HeadPlacement, Spec, read_ledger_addresses, write_deployment,
-    write_new_nodes,
+    Changes, DirectoryLock, HeadPlacement, Spec, read_ledger_addresses, record_change_progress,
+    record_store_move, write_deployment, write_new_nodes,
 };
 use crate::operator::{Operator, OperatorOptions};
 use crate::output::{print_result, quote_path};
@@ -29,6 +29,7 @@ use crate::output::{print_result, quote_path};
 const RELEASE_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A replica whose removal is cancelled reports within this time that it is ready, unless it has a fault.
 const READINESS_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+const UNAPPLIED_STEP: &str = "the leader has not applied the step";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -93,7 +94,11 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         merge_addresses(&present_addresses, &spec.list_ledger_addresses(), first.get_slots());
     let added_slots =
         SlotSet::from_iter(target_slots.iter().filter(|it| !first.get_slots().contains(*it)));
-    let mut issued_names = write_new_nodes(&spec, directory, addresses.clone(), added_slots)?;
+    let change = first.get_unfinished_change(urls);
+    let mut issued_names =
+        write_new_nodes(&spec, directory, addresses.clone(), added_slots, &change)?;
+    let record_progress =
+        |it: &Observation| record_change_progress(directory, &it.get_unfinished_change(urls));
     operator.add_addresses(&addresses);
     wait_for_new_replicas(&operator, &spec, directory, added_slots).await?;
     loop {
@@ -108,13 +113,23 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
                 })
         };
         let observation = wait_for_cluster(&operator, describe_wait).await?;
+        record_progress(&observation)?;
         let Some(step) = plan_steps(&observation).map_err(anyhow::Error::msg)?.into_iter().next()
         else {
             break;
         };
         eprintln!("{}", describe_step(&step, &spec));
+        if let Step::MoveStores(_) = step {
+            record_store_move(directory)?;
+        }
         if let Some(request) = planner.create_request(&step, &addresses) {
             send_request(&operator, &request).await?;
+        }
+        // The new replica belongs to the cluster long before it has caught up.
+        if let Step::AddReplica { slot, .. } = step {
+            let describe_wait =
+                |it: &Observation| (!it.get_slots().contains(slot)).then(|| UNAPPLIED_STEP.into());
+            record_progress(&wait_for_cluster(&operator, describe_wait).await?)?;
         }
         wait_for_step(&operator, &step, observation.get_state().ready_slots, target_slots).await?;
     }
@@ -282,7 +297,7 @@ async fn wait_for_step(
         let unready_slot =
             awaited_slots.iter().find(|it| slots.contains(*it) && !state.ready_slots.contains(*it));
         pending_work
-            .or_else(|| (!is_logged).then(|| "the leader has not applied the step".into()))
+            .or_else(|| (!is_logged).then(|| UNAPPLIED_STEP.into()))
             .or_else(|| unready_slot.map(|slot| observation.describe_catch_up(slot)))
     };
     wait_for_cluster(operator, describe_wait).await.map(drop)

@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use leafsign_ledger::layout_change::LayoutState;
-use leafsign_ledger::reservations::compute_store_ids;
+use leafsign_ledger::reservations::{StoreLayout, compute_store_ids};
 use leafsign_protocol::operator::{ReplicaStatus, Role};
 use leafsign_protocol::{MembershipStatus, Slot, SlotSet};
 
+use crate::deployment::UnfinishedChange;
 use crate::operator::Operator;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -31,6 +32,13 @@ impl Observation {
 
     pub fn get_state(&self) -> LayoutState {
         LayoutState::from_statuses(&self.leader, self.statuses.iter())
+    }
+
+    /// `target_urls` are the stores of the spec.
+    pub fn get_unfinished_change(&self, target_urls: &[String]) -> UnfinishedChange {
+        let StoreLayout { record_urls: store_urls, head_urls } = self.get_state().layout;
+        let (regions, unused_store_urls) = (self.leader.regions.0.clone(), target_urls.to_vec());
+        UnfinishedChange { head_urls, regions, store_urls, unused_store_urls }
     }
 
     pub fn get_slots(&self) -> SlotSet {
