@@ -8,6 +8,7 @@
 | A team could not rotate after 10,000 tokens. | No revoked static token was ever removed. | Above 5,000, the leader removes those that were created and rotated over 30 days ago. | `team_rotates_beyond_its_limit_of_tokens_and_keeps_the_rotations_of_30_days` |
 | A new key had no usable leaf. | Its held leaves were compared with a capacity that includes the recovery leaves. | They are compared with the rest, also in `key update`. | `refuses_held_leaves_that_leave_no_usable_leaf` |
 | Signers built trees for a retired key. | A setting of `--prebuilt-leaves` overrode the key's state. It also took the cluster's budget. | The setting of a retired key counts as 0, and a new one is refused. | `retired_key_gets_no_trees_and_none_of_the_budget` |
+| Tokens that a person had created for exactly one hour could not rotate, and 1,000 of them locked that person out. | They inherit the person's login, and only the lifetime tells them from it. | The leader gives such a token 1 ms less. A flag would need a new encoding of every token, and would not hold before cluster version 6. | `created_or_rotated_token_with_the_lifetime_of_a_login_counts_as_none` |
 
 ## Which revoked tokens can go
 

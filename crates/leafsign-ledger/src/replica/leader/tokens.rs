@@ -10,8 +10,8 @@ use super::controls::check_version;
 use super::entry::{EntryBuilder, Event};
 use super::operations::{find_outcome, record_outcome};
 use crate::state::{
-    ADMIN_TEAM_ID, AdminEvent, Answer, ControlEvent, Decision, LedgerState, OperationKey, Origin,
-    Token, TokenCreation, TokenKind, TokenLogin, TokenProfile,
+    ADMIN_TEAM_ID, AdminEvent, Answer, ControlEvent, Decision, LOGIN_LIFETIME_MS, LedgerState,
+    OperationKey, Origin, Token, TokenCreation, TokenKind, TokenLogin, TokenProfile,
 };
 
 /// Bounds the size of one entry.
@@ -139,8 +139,8 @@ pub fn create_token(
     }
     let login = creator.login.filter(|_| team_id == ADMIN_TEAM_ID);
     let profile = TokenProfile { label, owner: creator.owner };
-    let event =
-        TokenCreation { token_hash, team_id, expires_at_ms, role, login, profile }.into_event();
+    let event = TokenCreation { token_hash, team_id, expires_at_ms, role, login, profile };
+    let event = avoid_login_lifetime(state, event).into_event();
     if let AdminEvent::CreateProfiledToken(_) = event {
         check_version(state, "a token with this role, a label or an owner")?;
     }
@@ -163,6 +163,7 @@ pub fn rotate_token(
     let login = old.login.as_deref().cloned();
     let profile = old.profile.as_deref().cloned().unwrap_or_default();
     let creation = TokenCreation { token_hash, team_id, expires_at_ms, role, login, profile };
+    let creation = avoid_login_lifetime(state, creation);
     let event = match state.header.has_version_6() {
         true => AdminEvent::Control(ControlEvent::CreateSuccessor(Box::new(creation))),
         false => creation.into_event(),
@@ -171,6 +172,17 @@ pub fn rotate_token(
     let description =
         format!("create token {} of team {team} to replace {old_id}", token_hash.to_token_id());
     Ok(vec![(event, description), revoke_token(state, team, &old_id)?])
+}
+
+/// Takes a millisecond from a token that would look like the login that it inherits. Only the lifetime
+/// tells them apart in every cluster version; see [`Token::is_login`].
+fn avoid_login_lifetime(state: &LedgerState, mut creation: TokenCreation) -> TokenCreation {
+    let login_expiry_ms = state.header.clock.wall_time_ms + LOGIN_LIFETIME_MS;
+    let inherits_login = creation.login.as_ref().is_some_and(|login| !login.is_from_operator());
+    if inherits_login && creation.expires_at_ms == Some(login_expiry_ms) {
+        creation.expires_at_ms = Some(login_expiry_ms - 1);
+    }
+    creation
 }
 
 /// Checks that a caller with `caller_role` may give a token or a login rule of `team_id` the `role`.

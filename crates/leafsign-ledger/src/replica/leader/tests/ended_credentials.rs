@@ -311,6 +311,24 @@ fn logins_of_one_person_and_created_tokens_lock_no_admin_out() {
 }
 
 #[test]
+fn created_or_rotated_token_with_the_lifetime_of_a_login_counts_as_none() {
+    let mut harness = Harness::with_current_version();
+    harness.add_rule("admins", ADMIN_TEAM, Some(TokenRole::Admin), &[("groups", "admins")]);
+    let login = harness.log_in_with("ann", ("groups", "admins")).unwrap();
+    let rotated = [TokenHash([6; 32]), TokenHash([7; 32])];
+    for (token_hash, seconds) in [(LOGIN_TOKEN, 3600), (rotated[0], 3601)] {
+        let (team, expires_in_seconds) = (ADMIN_TEAM.into(), Some(seconds));
+        let request =
+            AdminRequest::CreateToken { team, token_hash, expires_in_seconds, role: None };
+        harness.run_admin(login, request).unwrap();
+    }
+    harness.advance_time(1000);
+    harness.run_admin(rotated[0], AdminRequest::RotateOwnToken { token_hash: rotated[1] }).unwrap();
+    let is_login = |token_hash| harness.applied.state.tokens.get(&token_hash).unwrap().is_login();
+    assert_eq!([login, LOGIN_TOKEN, rotated[1]].map(is_login), [true, false, false]);
+}
+
+#[test]
 fn full_ledger_takes_few_logins_and_tokens_of_a_team_and_no_approval_request() {
     let mut harness = Harness::with_current_version();
     harness.add_rule("admins", ADMIN_TEAM, Some(TokenRole::Admin), &[("groups", "admins")]);
