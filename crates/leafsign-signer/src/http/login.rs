@@ -54,12 +54,22 @@ async fn log_in(
     let token = caller.choose_token(secret.as_deref(), &("login", &team))?;
     // Strangers can get any number of ID tokens, so all checks of them count as one client.
     caller.token_hash = TokenHash::default();
-    let VerifiedToken { audiences, claims } = verify_id_token(&caller, &id_token).await?;
-    let login = Login { audiences, claims, team, token_hash: TokenHash::from_token(&token), role };
-    // The ledger ignores the caller's token in a login, and its reply names the team. So a subject's
-    // logins count toward their connection until one succeeds, and then toward its team.
-    caller.token_hash = login.hash_subject();
-    let (status, token) = match caller.request_admin(AdminRequest::LogIn(login)).await? {
+    let token_hash = TokenHash::from_token(&token);
+    let create_login =
+        |VerifiedToken { audiences, claims }| Login { audiences, claims, team, token_hash, role };
+    let reply = match verify_id_token(&caller, &id_token).await {
+        Ok(verified) => {
+            let login = create_login(verified);
+            // The ledger ignores the caller's token in a login, and its reply names the team. So a subject's
+            // logins count toward their connection until one succeeds, and then toward its team.
+            caller.token_hash = login.hash_subject();
+            caller.request_admin(AdminRequest::LogIn(login)).await?
+        }
+        // Without a secret, no two attempts are the same call.
+        Err(error) if secret.is_none() => return Err(error),
+        Err(error) => caller.refuse_login(create_login(id_token.read_claims()), error).await?,
+    };
+    let (status, token) = match reply {
         AdminReply::Token(status) => (status, token),
         AdminReply::CachedLogin { status, ticket } => (status, append_ticket(&token, &ticket)),
         _ => return Err(create_unavailable_problem("the ledger's reply is no token").into()),
@@ -104,9 +114,9 @@ async fn create_login_rule(
     responses((status = OK, description = "Every rule, in name order", body = LoginRuleList), ApiError)
 )]
 async fn list_login_rules(caller: Caller, _: Query<NoFields>) -> ApiResult<Json<LoginRuleList>> {
-    Ok(Json(LoginRuleList {
-        rules: call_ledger!(caller, AdminRequest::ListLoginRules, LoginRules),
-    }))
+    let rules = call_ledger!(caller, AdminRequest::ListLoginRules, LoginRules);
+    caller.check_can_list(rules.iter().any(|it| it.role.is_some()), "the login rules of people")?;
+    Ok(Json(LoginRuleList { rules }))
 }
 
 /// Delete a login rule and the tokens that it has issued, on every signer (admin)

@@ -9,7 +9,7 @@ use leafsign_protocol::operation::CallIdentity;
 
 use super::logins::{create_evicted_login, create_login};
 use super::*;
-use crate::state::{CLUSTER_VERSION, EpochCause, Restore, TokenKind};
+use crate::state::{CLUSTER_VERSION, EpochCause, OperationKey, Restore, TokenKind};
 
 const ISSUER: &str = "https://issuer.example";
 const LOGIN_TOKEN: TokenHash = TokenHash([5; 32]);
@@ -123,8 +123,7 @@ fn copy_of_a_removed_cached_login_revives_no_token_under_another_rule() {
     harness.run_admin(ADMIN_TOKEN, AdminRequest::DeleteLoginRule { name: "rule".into() }).unwrap();
     harness.add_rule("other", "camera", None, &[("repository", "acme/camera")]);
     assert_eq!(harness.send_call(&login), Err(Refusal::OperationExpired));
-    harness.advance_time(100);
-    assert!(harness.log_in_job(30).is_ok());
+    assert_eq!(harness.log_in_job(30).err(), None, "a new login with the same start time");
 }
 
 #[test]
@@ -156,16 +155,22 @@ fn copy_of_a_cached_login_succeeds_while_its_token_is_evicted() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the copy has logged in again")]
-fn known_issue_copy_of_a_removed_cached_login_has_no_effect() {
+fn copy_of_a_removed_cached_login_has_no_effect() {
     let mut harness = Harness::with_current_version();
     let login = harness.send_cached_login();
     (3..30).for_each(|number| _ = harness.log_in_job(number).unwrap());
     (1..3).for_each(|count| harness.remove_evicted_logins(count, 0));
     harness.forget_recent_changes();
-    _ = harness.send_call(&login);
-    let token = harness.applied.state.tokens.get(&LOGIN_TOKEN);
-    assert!(token.is_none(), "known issue: the copy has logged in again");
+    let state = LedgerState::decode(&harness.applied.state.encode(), CLUSTER_VERSION).unwrap();
+    let key = OperationKey { operation_id: login.0, credential_id: LOGIN_TOKEN.to_credential_id() };
+    assert!(state.tokens.guards.cached_calls.contains(key));
+    // The last two copies arrive after the end of the call's lifetime, and of its record.
+    for delay_ms in [0, 119_000, 2000, 10_000] {
+        harness.advance_time(delay_ms);
+        assert_eq!(harness.send_call(&login), Err(Refusal::OperationExpired));
+        assert!(harness.applied.state.tokens.get(&LOGIN_TOKEN).is_none());
+    }
+    assert!(!harness.applied.state.tokens.guards.cached_calls.contains(key));
 }
 
 #[test]
@@ -303,6 +308,24 @@ fn logins_of_one_person_and_created_tokens_lock_no_admin_out() {
     assert_eq!(harness.run_admin(LOGIN_TOKEN, rotation), Ok(()));
     let (tokens, kind) = (&harness.applied.state.tokens, TokenKind::PersonLogin(TokenRole::Admin));
     assert_eq!(tokens.count_tokens(crate::state::ADMIN_TEAM_ID, kind), 1001);
+}
+
+#[test]
+fn created_or_rotated_token_with_the_lifetime_of_a_login_counts_as_none() {
+    let mut harness = Harness::with_current_version();
+    harness.add_rule("admins", ADMIN_TEAM, Some(TokenRole::Admin), &[("groups", "admins")]);
+    let login = harness.log_in_with("ann", ("groups", "admins")).unwrap();
+    let rotated = [TokenHash([6; 32]), TokenHash([7; 32])];
+    for (token_hash, seconds) in [(LOGIN_TOKEN, 3600), (rotated[0], 3601)] {
+        let (team, expires_in_seconds) = (ADMIN_TEAM.into(), Some(seconds));
+        let request =
+            AdminRequest::CreateToken { team, token_hash, expires_in_seconds, role: None };
+        harness.run_admin(login, request).unwrap();
+    }
+    harness.advance_time(1000);
+    harness.run_admin(rotated[0], AdminRequest::RotateOwnToken { token_hash: rotated[1] }).unwrap();
+    let is_login = |token_hash| harness.applied.state.tokens.get(&token_hash).unwrap().is_login();
+    assert_eq!([login, LOGIN_TOKEN, rotated[1]].map(is_login), [true, false, false]);
 }
 
 #[test]
