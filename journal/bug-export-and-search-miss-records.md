@@ -10,4 +10,4 @@
 
 Searching for every certificate in a file was the other option. It would show a record for a file that nobody has signed, which was [the mistake of `verify`](bug-verify-accepts-quoted-certificate.md).
 
-**What remains.** Only an admin's pages have a `history`, so a team's search cannot notice a restore.
+Only an admin's pages had a `history`, so a team's search could not have noticed a restore. Every page now has one. A team gets empty heads in it, since those cover the records of all teams (`lets_the_search_of_a_team_notice_a_restore`).

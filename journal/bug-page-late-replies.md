@@ -9,6 +9,6 @@
 | A truncated or quoted token found "No record". | The pattern that keeps a token out of a URL also decided what to hash. | Only a whole token is hashed. Any other text is refused, as by the command. |
 | A search that spanned a restore skipped records. | It kept its cursor. | It fails once a page's `history` differs from the first one's. |
 
-**What remains.** Only a token of the team `admin` gets `history`, so another team's search cannot notice a restore.
+At first only a token of the team `admin` got `history`. [Every team now does](bug-export-and-search-miss-records.md).
 
 **Tests.** `review_shows_the_present_matches_and_the_outcome_of_each_vote`, `search_and_keys_agree_with_the_commands_and_outlast_an_outage`, `no_late_reply_changes_a_review_and_no_search_continues_after_a_restore`

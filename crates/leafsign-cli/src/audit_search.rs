@@ -47,7 +47,7 @@ pub struct SignedLeaf {
 pub struct MergedRecords {
     searches: Vec<(PagePipeline<AuditPage>, VecDeque<AuditRecord>)>,
     gaps: Vec<AuditGap>,
-    /// Of the first page that had one. Only an admin's pages do.
+    /// Of the first page that had one. An earlier release may send none.
     history: Option<AuditHistory>,
 }
 

@@ -48,7 +48,7 @@ pub struct AuditPage {
     /// Lost records that follow this page's, and that may have matched. Absent if there are none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gap: Option<AuditGap>,
-    /// For admins, from cluster version 5 on.
+    /// From cluster version 5 on. Only an admin gets the `head` of each restore; for others it is empty.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history: Option<AuditHistory>,
 }

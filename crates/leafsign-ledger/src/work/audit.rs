@@ -49,7 +49,7 @@ impl Snapshot {
             return Err(StorageError::Corrupt { file: "the archive".into(), detail });
         }
         let head = (team_id == ADMIN_TEAM_ID).then(|| self.state.audit_head.wait_for_head());
-        let history = head.and_then(|_| self.describe_history());
+        let history = self.describe_history(team_id == ADMIN_TEAM_ID);
         let mut page =
             AuditPage { records: Vec::new(), next_cursor: None, head, gap: None, history };
         let Some(filter) = filter else { return Ok(Ok(AdminReply::Audit(page))) };
@@ -83,12 +83,17 @@ impl Snapshot {
         Ok(Ok(AdminReply::Audit(page)))
     }
 
-    fn describe_history(&self) -> Option<AuditHistory> {
-        let header = &self.state.header;
+    /// A team needs it to notice a restore between two pages, but gets no head of all teams' records.
+    fn describe_history(&self, has_heads: bool) -> Option<AuditHistory> {
+        let (header, mut restores) =
+            (&self.state.header, self.state.recovery.restore_boundaries.to_vec());
+        if !has_heads {
+            restores.iter_mut().for_each(|restore| restore.head = Default::default());
+        }
         Some(AuditHistory {
             origin: header.origin.filter(|_| header.has_version_5())?.to_string(),
             end_cursor: self.archive_len,
-            restores: self.state.recovery.restore_boundaries.to_vec(),
+            restores,
         })
     }
 

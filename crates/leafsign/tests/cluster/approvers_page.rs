@@ -84,13 +84,12 @@ fn no_late_reply_changes_a_review_and_no_search_continues_after_a_restore() {
 
 /// The page and `audit search` notice a restore by the `history` of their pages.
 #[test]
-#[should_panic(expected = "known issue: a team's page does not identify its history")]
-fn known_issue_lets_the_search_of_a_team_notice_a_restore() {
+fn lets_the_search_of_a_team_notice_a_restore() {
     let (_cluster, admin) = start_cluster("");
     let team = admin.create_team(json!({"name": "boot", "keys": ["k"]}));
     wait_until("an admin's page has a history", || {
         expect_json(admin.get("/v1/audit"), 200).get("history").filter(|it| !it.is_null()).map(drop)
     });
     let history = &expect_json(team.get("/v1/audit"), 200)["history"];
-    assert!(!history.is_null(), "known issue: a team's page does not identify its history");
+    assert!(!history.is_null(), "a team's page does not identify its history");
 }

@@ -124,6 +124,16 @@ fn stream_and_exports_stop_at_a_restore_that_lost_their_records() {
     // This reader has no record that the restore lost.
     let output = fixture.run_shell("leafsign audit tail --cursor-file early.cursor");
     assert_eq!(Vec::from_iter(output.lines()), records[kept.len() - 52..]);
+
+    // A team learns of the restore, but not the head of all teams' records.
+    let config = fixture.load_config();
+    let restores = fixture.run_shell(&format!(
+        "leafsign team create reader >&2
+        curl -sf --retry 20 --cacert {:?} -H \"Authorization: Bearer $(leafsign token create reader)\" {}/v1/audit |
+            jq -c '[.history.restores[].head.record_count]'",
+        config.ca_file, config.endpoints[0]
+    ));
+    assert_eq!(restores, "[0]\n");
 }
 
 #[test]

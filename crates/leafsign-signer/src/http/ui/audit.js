@@ -98,7 +98,7 @@ function addPages(search, pages) {
   search.queries = nextQueries.filter((query) => query.cursor !== null);
 }
 
-/** A cursor is valid only in the history that gave it. Only a token of the team `admin` gets a `history`. */
+/** A cursor is valid only in the history that gave it. An earlier release may send no `history`. */
 function checkHistory(search, { history }) {
   const historyId = history && JSON.stringify([history.origin, history.restores.map((restore) => restore.epoch)]);
   if (historyId && historyId !== (search.historyId ??= historyId)) {
