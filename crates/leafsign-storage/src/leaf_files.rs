@@ -142,11 +142,8 @@ impl LeafFiles {
     pub fn sync(&self) -> Result<()> {
         self.latch.lock().run_sync("the leaf hashes", || {
             let unsynced = std::mem::take(&mut self.state.lock().unsynced);
-            for tree_id in &unsynced {
-                let file = self.file_system.open_file(&format_file_name(*tree_id))?;
-                file.map_or(Ok(()), |file| file.sync())?;
-            }
-            if unsynced.is_empty() { Ok(()) } else { self.file_system.sync_directory() }
+            let names = Vec::from_iter(unsynced.into_iter().map(format_file_name));
+            if names.is_empty() { Ok(()) } else { self.file_system.sync_files(&names) }
         })
     }
 
@@ -244,6 +241,22 @@ mod tests {
         assert!(disk.list_files().unwrap().iter().all(|name| LeafFiles::is_own_file(name)));
         files.remove_tree(TREE_ID).unwrap();
         assert!(disk.list_files().unwrap().is_empty());
+    }
+
+    /// The last name is a directory, so a sync that opens each file fails.
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn syncs_thousands_of_new_files_without_a_call_for_each() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = crate::OsFileSystem::open(directory.path()).unwrap();
+        let files = LeafFiles::open(Arc::new(disk)).unwrap();
+        let tree_ids = Vec::from_iter((0..1100).map(|tree_index| TreeId { tree_index, ..TREE_ID }));
+        for &tree_id in &tree_ids {
+            files.write_slice(&SliceAddress { tree_id, ..create_address(0) }, b"aabbccdd").unwrap();
+        }
+        let path = directory.path().join(format_file_name(tree_ids[1099]));
+        std::fs::remove_file(&path).and_then(|()| std::fs::create_dir(&path)).unwrap();
+        files.sync().unwrap();
     }
 
     #[test]

@@ -28,6 +28,11 @@ pub trait FileSystem: Send + Sync + 'static {
     /// Removes `name` if it exists. Open handles stay usable.
     fn remove_file(&self, name: &str) -> Result<()>;
     fn sync_directory(&self) -> Result<()>;
+    /// Syncs those of the files `names` that exist, and then the directory. For many files, it can be
+    /// much faster than a `sync` of each.
+    fn sync_files(&self, names: &[String]) -> Result<()> {
+        sync_each_file(self, names)
+    }
     /// Returns the bytes that an unprivileged process can still write.
     fn get_free_bytes(&self) -> Result<u64>;
 }
@@ -74,4 +79,11 @@ pub trait File: Send + Sync + 'static {
     fn read_all(&self) -> Result<Vec<u8>> {
         self.read_range(0, self.get_len()? as usize)
     }
+}
+
+fn sync_each_file(file_system: &(impl FileSystem + ?Sized), names: &[String]) -> Result<()> {
+    for name in names {
+        file_system.open_file(name)?.map_or(Ok(()), |file| file.sync())?;
+    }
+    file_system.sync_directory()
 }

@@ -100,6 +100,20 @@ impl FileSystem for OsFileSystem {
     fn sync_directory(&self) -> Result<()> {
         self.directory.handle.sync_all().map_err(describe_error("sync", &self.directory.path))
     }
+
+    /// Each `fdatasync` waits for a commit of the journal. One `syncfs` writes all files with a few commits,
+    /// but also every other dirty page of the file system (journal/bug-late-return-after-small-trees.md).
+    #[cfg(target_os = "linux")]
+    fn sync_files(&self, names: &[String]) -> Result<()> {
+        /// These take about a second.
+        const MAX_SEPARATE_SYNC_COUNT: usize = 1024;
+        if names.len() <= MAX_SEPARATE_SYNC_COUNT {
+            return super::sync_each_file(self, names);
+        }
+        let result = rustix::fs::syncfs(&self.directory.handle).map_err(io::Error::from);
+        result.map_err(describe_error("sync", &self.directory.path))?;
+        self.sync_directory()
+    }
 }
 
 struct OsFile {
