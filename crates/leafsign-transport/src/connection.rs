@@ -9,7 +9,6 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use leafsign_protocol::links::Path;
 use rustls::pki_types::CertificateDer;
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
@@ -18,6 +17,7 @@ use tokio_rustls::TlsStream;
 
 use crate::cipher::{OVERHEAD_LEN, Sealer, export_ciphers};
 use crate::endpoint::{Addresses, Endpoint, Packet, Port};
+use crate::fallback_warning::FallbackWarning;
 use crate::liveness::Liveness;
 use crate::queue::{SendQueue, get_max_frame_len};
 use crate::session::{Session, StreamKind, create_data_error};
@@ -49,8 +49,8 @@ pub(crate) struct Connection {
     port: Port,
     /// Where datagrams go: the source of the highest packet, and at first the stream's server.
     addresses: Option<Addresses>,
-    /// A client warns once if UDP needs longer to start than a handshake may take.
-    fallback_warning_time: Option<Duration>,
+    /// Only a client has one.
+    fallback_warning: Option<FallbackWarning>,
     bbr_restart_time: Duration,
     packets: Vec<Packet>,
     datagrams: Vec<u8>,
@@ -82,7 +82,7 @@ impl Connection {
             liveness: Liveness::default(),
             start_time: Instant::now(),
             port: endpoint.open_port(opener),
-            fallback_warning_time: addresses.map(|_| HANDSHAKE_TIMEOUT),
+            fallback_warning: addresses.map(|_| FallbackWarning::default()),
             datagrams: Vec::new(),
             datagram_lens: Vec::new(),
             streams: vec![(StreamKind::Main, Stream::new(stream))],
@@ -208,9 +208,7 @@ impl Connection {
                 self.session.handle_stream_bytes(now, *kind, stream.take_input(), on_frame)?;
             }
         }
-        if has_progress {
-            self.warn_of_fallback(now);
-        }
+        self.warn_of_fallback(now, has_progress);
         self.port.take_packets(context.waker(), BATCH_DATAGRAM_COUNT, &mut self.packets);
         for Packet { number, bytes, addresses } in self.packets.drain(..) {
             has_progress = true;
@@ -221,10 +219,9 @@ impl Connection {
         Ok(has_progress)
     }
 
-    fn warn_of_fallback(&mut self, now: Duration) {
-        let is_due = |time: &mut Duration| now >= *time;
-        if self.session.get_path() == Path::FallbackStream
-            && self.fallback_warning_time.take_if(is_due).is_some()
+    fn warn_of_fallback(&mut self, now: Duration, has_progress: bool) {
+        if let Some(warning) = &mut self.fallback_warning
+            && warning.record_path(now, self.session.get_path(), has_progress)
         {
             tracing::warn!(
                 peer = %self.peer,

@@ -28,6 +28,7 @@ mod cipher_suite;
 mod connection;
 mod credentials;
 mod endpoint;
+mod fallback_warning;
 mod identity;
 mod link;
 mod liveness;
