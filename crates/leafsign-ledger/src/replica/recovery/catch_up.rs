@@ -46,6 +46,8 @@ pub struct CatchUp {
     /// When the copy last advanced.
     advanced_at: Duration,
     step: Step,
+    /// What the latest failed attempt has received of its state.
+    partial_state: Option<PartialCheckpoint>,
     is_appending: bool,
     /// Requests have consecutive sequences from a random start.
     next_sequence: u64,
@@ -159,6 +161,7 @@ impl CatchUp {
             partial_policy: None,
             advanced_at: now,
             step: Step::Waiting { until: now },
+            partial_state: None,
             is_appending: false,
             next_sequence: Self::COMPACT_RECORDS_BIT | entropy >> 2,
             events: Vec::new(),
@@ -199,7 +202,7 @@ impl CatchUp {
         if now < deadline || self.is_appending {
             return;
         }
-        // A reset of the link loses chunks. A new attempt would copy the state again.
+        // A reset of the link loses chunks. A new attempt could get a later checkpoint.
         if let Step::Copying(attempt) = &mut self.step
             && attempt.has_advanced
             && ready_peers.contains(&self.source)
@@ -222,7 +225,10 @@ impl CatchUp {
         self.source = source;
         self.tried_sources.retain(|tried| *tried != source);
         self.tried_sources.push(source);
-        self.step = Step::Requesting { sequence: self.next_sequence, deadline: now + STEP_TIMEOUT };
+        self.end_attempt(Step::Requesting {
+            sequence: self.next_sequence,
+            deadline: now + STEP_TIMEOUT,
+        });
         self.send_request(OperatorRequest::GetCheckpoint { base: self.mark });
     }
 
@@ -258,7 +264,7 @@ impl CatchUp {
         };
         if !is_usable {
             tracing::warn!(source = %self.source, "the source has no checkpoint that continues this history");
-            self.step = Step::Waiting { until: now + STATUS_INTERVAL };
+            self.end_attempt(Step::Waiting { until: now + STATUS_INTERVAL });
         }
         self.advance_attempt(now);
     }
@@ -304,10 +310,17 @@ impl CatchUp {
         let byte_count = checkpoint.archive_len - offset;
         tracing::info!(source = %self.source, offset, byte_count, "copying the archive");
         (self.mark, self.advanced_at) = (Some(checkpoint.mark), now);
+        // A source offers only a state that a majority has confirmed, so one mark has one encoding.
+        let earlier = self.partial_state.take().filter(|earlier| {
+            (earlier.checkpoint.mark, earlier.state_len) == (checkpoint.mark, state_len)
+                && earlier.checkpoint.state.starts_with(&checkpoint.state)
+        });
+        let state =
+            BytesMut::from(earlier.map_or(checkpoint.state.clone(), |it| it.checkpoint.state));
         self.step = Step::Copying(Box::new(Attempt {
-            state: BytesMut::from(&checkpoint.state[..]),
+            next: (Part::State, state.len() as u64),
+            state,
             state_len,
-            next: (Part::State, checkpoint.state.len() as u64),
             archive_offset: offset,
             is_partial: policy.is_some(),
             checkpoint,
@@ -356,14 +369,24 @@ impl CatchUp {
     /// and also returns the rest of a placeholder inside which the copy starts.
     fn report_damaged_source(&mut self, now: Duration) {
         let waiting = Step::Waiting { until: now + STATUS_INTERVAL };
-        if let Step::Copying(attempt) = std::mem::replace(&mut self.step, waiting) {
-            let Checkpoint { mark: checkpoint, archive_len: end, .. } = attempt.checkpoint;
+        if let Some(Checkpoint { mark: checkpoint, archive_len: end, .. }) =
+            self.end_attempt(waiting)
+        {
             let offset = self.archive_len;
             tracing::warn!(source = %self.source, offset, "the source's archive has a damaged record");
             self.step =
                 Step::Verifying { sequence: self.next_sequence, deadline: now + STEP_TIMEOUT };
             self.send_request(OperatorRequest::ReadArchive { checkpoint, offset, end });
         }
+    }
+
+    /// Enters `step`. If that ends an attempt, it keeps the received state, and returns the checkpoint.
+    fn end_attempt(&mut self, step: Step) -> Option<Checkpoint> {
+        let Step::Copying(attempt) = std::mem::replace(&mut self.step, step) else { return None };
+        let Attempt { checkpoint, state, state_len, .. } = *attempt;
+        let received = Checkpoint { state: state.freeze(), ..checkpoint.clone() };
+        self.partial_state = Some(PartialCheckpoint { checkpoint: received, state_len });
+        Some(checkpoint)
     }
 
     fn send_request(&mut self, request: OperatorRequest) {
@@ -504,19 +527,43 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: another source sends the whole state again")]
-    fn known_issue_resumes_a_long_state_from_another_source_of_the_same_checkpoint() {
-        let mut catch_up = interrupt_long_state(&[Slot(1), Slot(2)]);
+    fn resumes_a_long_state_from_another_source_only_for_the_same_checkpoint() {
+        let state_len = 1000 * MAX_CHUNK_LEN as u64;
+        for (index, first_bytes, state_len, expected_offset) in [
+            (0, &[][..], state_len, MAX_CHUNK_LEN as u64),
+            (0, &[2, 2], state_len, MAX_CHUNK_LEN as u64),
+            (0, &[2, 3], state_len, 2),
+            (0, &[], state_len + 1, 0),
+            (1, &[], state_len, 0),
+        ] {
+            let mut catch_up = interrupt_long_state(&[Slot(1), Slot(2)]);
+            catch_up.poll(STEP_TIMEOUT, &[Slot(2)]);
+            let [(Slot(2), sequence)] = take_requests(&mut catch_up)[..] else {
+                panic!("no new attempt")
+            };
+            let partial =
+                PartialCheckpoint { checkpoint: create_checkpoint(index, first_bytes), state_len };
+            send_reply(&mut catch_up, sequence, OperatorReply::PartialCheckpoint(partial));
+            assert_eq!(take_first_offset(&mut catch_up), Some(expected_offset));
+        }
+    }
+
+    #[test]
+    fn installs_a_state_whose_chunks_come_from_two_sources() {
+        let mut catch_up = CatchUp::new(START, 0, LEADER, None, 0, 0);
+        let (checkpoint, state_len) = (create_checkpoint(0, &[1]), 2 + MAX_CHUNK_LEN as u64);
+        let offer = OperatorReply::PartialCheckpoint(PartialCheckpoint { checkpoint, state_len });
+        catch_up.poll(START, &[Slot(1)]);
+        send_reply(&mut catch_up, 0, offer.clone());
+        send_reply(&mut catch_up, 1, OperatorReply::Chunk(vec![2; MAX_CHUNK_LEN].into()));
         catch_up.poll(STEP_TIMEOUT, &[Slot(2)]);
-        let [(Slot(2), sequence)] = take_requests(&mut catch_up)[..] else {
-            panic!("no new attempt")
+        send_reply(&mut catch_up, 3, offer);
+        assert_eq!(take_requests(&mut catch_up)[3..], [(Slot(2), 3), (Slot(2), 4)]);
+        send_reply(&mut catch_up, 4, OperatorReply::Chunk(vec![3].into()));
+        let [CatchUpEvent::Install(checkpoint)] = &catch_up.take_events()[..] else {
+            panic!("the state is not installed");
         };
-        send_reply(&mut catch_up, sequence, create_long_checkpoint());
-        assert_eq!(
-            take_first_offset(&mut catch_up),
-            Some(MAX_CHUNK_LEN as u64),
-            "known issue: another source sends the whole state again"
-        );
+        assert!(checkpoint.state == [&[1][..], &vec![2; MAX_CHUNK_LEN], &[3]].concat());
     }
 
     #[test]
