@@ -220,7 +220,14 @@ impl LedgerState {
             (Verdict::Rebind(_), Lookup::Unbound | Lookup::Unusable { .. }, Some(offset)) => {
                 // The replaced leaf only selects a counter, so any leaf of its kind gives the same state.
                 let key = self.get_key(item.key_index);
-                match (key.faulty_leaves.iter().next(), key.voided_leaves.iter().next()) {
+                // Only a binding from before cluster version 4 can be void. An intact one, or that of the
+                // quoted ID, can be the replaced one too.
+                let can_be_void = !self.has_anchors()
+                    || offset < self.unanchored_archive_len
+                    || lookup != Lookup::Unbound
+                    || item.is_id_quoted;
+                let voided_leaves = key.voided_leaves.iter().next().filter(|_| can_be_void);
+                match (key.faulty_leaves.iter().next(), voided_leaves) {
                     (Some(leaves), None) | (None, Some(leaves)) => Ok(Some(leaves.start)),
                     _ => Err(records.report_lost_record(offset).into()),
                 }

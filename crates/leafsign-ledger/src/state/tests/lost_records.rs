@@ -117,16 +117,32 @@ fn every_replica_binds_a_lost_request_again_after_the_acceptance() {
     });
 }
 
+/// Makes leaf 0 faulty, and leaf 1 void.
+fn skip_both_bindings(fixture: &mut Fixture) {
+    fixture.apply_valid([create_faulty_skip(0..1)]);
+    Arc::make_mut(&mut crate::state::SharedKey::make_mut(&mut fixture.state.keys[0]).voided_leaves)
+        .insert(1..2);
+}
+
 /// `Rebind` does not say which counter the replaced leaf moves to, and release 0.4.0 reads that from the record.
+#[test]
+fn rebinds_a_lost_binding_with_an_anchor_although_its_key_has_void_leaves() {
+    assert_equal_states(|fixture, _| {
+        skip_both_bindings(fixture);
+        assert_eq!(fixture.sign_one("lost", Verdict::Rebind(2)), Ok(2));
+    });
+}
+
 #[test]
 #[should_panic(expected = "known issue: a rebind waits for a lost binding")]
 fn known_issue_rebind_of_version_4_waits_for_a_lost_binding() {
-    let (mut fixture, _) = create_fixture(Damage::Record);
-    fixture.apply_valid([create_faulty_skip(0..1)]);
+    let (mut fixture, range) = create_fixture(Damage::Record);
+    fixture.state.unanchored_archive_len = range.end;
     let can_check = |fixture: &mut Fixture| {
         let item = create_item("lost", Verdict::Rebind(2));
         fixture.state.read_checked_records(&item, &Records::Archive(&mut fixture.archive)).is_ok()
     };
+    fixture.apply_valid([create_faulty_skip(0..1)]);
     assert!(can_check(&mut fixture), "the key has only faulty leaves");
     Arc::make_mut(&mut crate::state::SharedKey::make_mut(&mut fixture.state.keys[0]).voided_leaves)
         .insert(1..2);
