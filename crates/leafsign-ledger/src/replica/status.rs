@@ -10,7 +10,7 @@ use super::{Action, Replica};
 use crate::work::{Metrics, Read, StatusRecipient};
 
 /// Bounds a status, and the entry that accepts those ranges.
-const MAX_LOST_RANGE_COUNT: usize = 4096;
+pub const MAX_LOST_RANGE_COUNT: usize = 4096;
 
 impl Replica {
     pub fn list_step_durations(&self) -> Vec<leafsign_flow::StepDurations> {

@@ -617,6 +617,9 @@ impl Stores {
     }
 }
 
+/// The error of a store whose first read has neither finished nor failed. `cluster status` compares with it.
+pub const UNREAD_STORE_ERROR: &str = "it has not answered yet";
+
 fn describe_unusable(content: Option<&Content>) -> String {
     match content {
         Some(Content::Record(record)) => {
@@ -624,7 +627,7 @@ fn describe_unusable(content: Option<&Content>) -> String {
         }
         Some(Content::Head(head)) => format!("it holds a head of cluster {}", head.origin),
         Some(Content::Redirect(_)) => "the head is moving".into(),
-        _ => "it has not answered yet".into(),
+        _ => UNREAD_STORE_ERROR.into(),
     }
 }
 

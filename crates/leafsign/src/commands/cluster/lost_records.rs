@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use anyhow::{Context, bail, ensure};
+use leafsign_ledger::replica::MAX_LOST_RANGE_COUNT;
 use leafsign_protocol::Slot;
 use leafsign_protocol::operator::{OperatorReply, OperatorRequest, RangeState, ReplicaStatus};
 use serde_json::json;
@@ -103,8 +104,19 @@ async fn check_loss(
 
 /// Returns the advice for the records that the leader has lost with their index.
 pub fn describe_lost_records(statuses: &[&ReplicaStatus]) -> Option<String> {
-    let ranges = &find_leader(statuses.iter().copied())?.lost_ranges.0;
+    let leader = find_leader(statuses.iter().copied())?;
+    let (ranges, unavailable_ranges) = (&leader.lost_ranges.0, &leader.placeholder_ranges.0);
     let (offset, byte_count) = (ranges.first()?.start, count_bytes(ranges));
+    let is_unavailable =
+        |range: &Range<u64>| unavailable_ranges.iter().any(|it| it.contains(&range.start));
+    if unavailable_ranges.len() < MAX_LOST_RANGE_COUNT && !ranges.iter().all(is_unavailable) {
+        return Some(format!(
+            "the leader {} fetches lost records from another replica, and lacks {byte_count} bytes. Until it has \
+             them, the keys that are older than those records answer only retries. Keep every replica running, \
+             and accept no loss.",
+            leader.id.slot
+        ));
+    }
     Some(format!(
         "{byte_count} bytes of records, from archive offset {offset}, are lost together with their index. Any \
          request ID can be among them, so the keys that are older than those records answer only retries. Start \
@@ -135,4 +147,22 @@ fn find_leader<'a>(statuses: impl Iterator<Item = &'a ReplicaStatus>) -> Option<
 
 pub(super) fn count_bytes(ranges: &[Range<u64>]) -> u64 {
     ranges.iter().map(|range| range.end - range.start).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::commands::cluster::status::tests::create_row;
+
+    #[test]
+    fn advises_no_acceptance_while_another_replica_has_some_of_the_records() {
+        for (unavailable_count, expected) in [(0, false), (1, false), (2, true)] {
+            let row = create_row(0, |status| {
+                (status.leader, status.lost_ranges.0) = (Some(Slot(0)), vec![10..20, 40..50]);
+                status.placeholder_ranges.0 = [5..20, 40..60][..unavailable_count].into();
+            });
+            let advice = describe_lost_records(&[&row.status.unwrap()]).unwrap();
+            assert_eq!(advice.contains("accept-lost-records"), expected, "{advice}");
+        }
+    }
 }

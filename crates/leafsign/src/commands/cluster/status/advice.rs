@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use leafsign_ledger::replica::UNREAD_STORE_ERROR;
 use leafsign_protocol::operator::{
     ReplicaStatus, SignerStatus, StalledStage, StoreState, StoreStatus,
 };
@@ -67,7 +68,8 @@ fn assess_quorum(
     let slots = replicas.iter().map(|row| row.slot);
     let idle: Vec<_> =
         slots.filter(|slot| !is_voting(statuses, *slot)).map(|slot| slot.to_string()).collect();
-    let fault = describe_store_fault(stores).or(describe_head_fault(statuses));
+    let fault = (describe_store_fault(stores).or(describe_head_fault(statuses)))
+        .or(describe_unread_store(statuses));
     let stall = describe_missing_source(statuses).or(describe_stall(statuses));
     let expired_replicas = describe_expired_replicas(replicas);
     if statuses.iter().any(|status| status.readiness == Readiness::Ready) {
@@ -264,9 +266,25 @@ fn describe_head_fault(statuses: &[&ReplicaStatus]) -> Option<String> {
     statuses.iter().find_map(|status| {
         let head = status.head.0.as_ref()?;
         // The error can quote the store's response.
-        let error = head.error.as_ref()?.replace(char::is_control, " ");
+        let error = head.error.as_ref().filter(|it| *it != UNREAD_STORE_ERROR)?;
+        let error = error.replace(char::is_control, " ");
         Some(format!("{} cannot vote with its head in {}: {error}.", status.id.slot, head.url))
     })
+}
+
+/// A replica's first read of a store ends with an answer or an error within the store's timeout.
+fn describe_unread_store(statuses: &[&ReplicaStatus]) -> Option<String> {
+    statuses.iter().find_map(|status| {
+        let records = status.stores.iter().map(|store| (&store.url, &store.error));
+        let mut objects = records.chain(status.head.0.iter().map(|head| (&head.url, &head.error)));
+        let (url, _) = objects.find(|(_, error)| error.as_deref() == Some(UNREAD_STORE_ERROR))?;
+        Some(format!("{} waits for the first answer of store {url}; check again.", status.id.slot))
+    })
+}
+
+/// Returns whether the only error of the merged `store` is that a replica waits for its first answer.
+fn is_unread(store: &StoreStatus) -> bool {
+    store.error.as_ref().is_some_and(|error| error.ends_with(UNREAD_STORE_ERROR))
 }
 
 /// A stalled disk explains a stalled commit, so it is named first.
@@ -316,6 +334,7 @@ fn describe_store_fault(stores: &[StoreStatus]) -> Option<String> {
             StoreState::Ahead => "shows a history that this ledger lacks, so the ledger will seal itself",
             StoreState::Empty => "has no record; check that its URL leads to the right server, and then run `leafsign cluster refill-stores --operator-config operator.toml`",
             StoreState::Moved => "was left by a move; unless that is in progress, correct `reservation_stores`",
+            StoreState::Unavailable if is_unread(store) => return None,
             StoreState::Unavailable => "is unavailable; repair it",
         };
         Some(format!("store {} {fault}.", store.url))
@@ -330,7 +349,9 @@ fn describe_empty_majority(stores: &[StoreStatus]) -> Option<String> {
     };
     let (empty_urls, unavailable_urls) =
         (list_urls(StoreState::Empty), list_urls(StoreState::Unavailable));
-    let last_remedy = if !unavailable_urls.is_empty() {
+    let last_remedy = if stores.iter().any(is_unread) {
+        "A replica still waits for the first answer of a store; check again.".into()
+    } else if !unavailable_urls.is_empty() {
         format!("Repair {} too, and check again.", unavailable_urls.join(", "))
     } else if stores.iter().any(|store| store.error.is_some()) {
         "Some replicas find a record, so they may reach other servers. If that lasts, restart the replicas that \
@@ -408,6 +429,28 @@ mod tests {
             });
             let advice = ClusterStatus::combine(rows.collect()).advice.unwrap();
             assert!(advice.contains(expected), "{advice}");
+        }
+    }
+
+    #[test]
+    fn advises_no_repair_of_a_store_that_has_only_not_answered_yet() {
+        let get_advice = |errors: [Option<&str>; 3]| {
+            let rows = (0..).zip(errors).map(|(slot, error)| {
+                let state = error.map_or(StoreState::Current, |_| StoreState::Unavailable);
+                let (url, error) = ("s3://store".into(), error.map(String::from));
+                let store =
+                    StoreStatus { url, state, error, written_at_ms: None, latency_us: None };
+                create_row(slot, |status| status.stores = vec![store.clone()])
+            });
+            ClusterStatus::combine(rows.collect()).advice.unwrap()
+        };
+        assert_eq!(
+            get_advice([None, Some(UNREAD_STORE_ERROR), None]),
+            "ledger-1 waits for the first answer of store s3://store; check again."
+        );
+        for errors in [[UNREAD_STORE_ERROR, "timed out"], ["timed out", UNREAD_STORE_ERROR]] {
+            let advice = get_advice([None, Some(errors[0]), Some(errors[1])]);
+            assert_eq!(advice, "store s3://store is unavailable; repair it.");
         }
     }
 

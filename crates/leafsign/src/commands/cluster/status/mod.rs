@@ -18,6 +18,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
+use leafsign_ledger::replica::UNREAD_STORE_ERROR;
 use leafsign_protocol::Slot;
 use leafsign_protocol::operator::{
     ReplicaStatus, SignerStatus, StoreState, StoreStatus, UnretiredStore,
@@ -280,6 +281,9 @@ fn merge_stores(statuses: &[&ReplicaStatus]) -> Vec<StoreStatus> {
             let view = status.stores.iter().find(|view| view.url == store.url)?;
             Some((status.id.slot.to_string(), view.error.as_ref()?))
         });
+        // A real error tells more than a read that has not ended.
+        let has_failed = failures.clone().any(|(_, error)| error != UNREAD_STORE_ERROR);
+        let failures = failures.filter(|(_, error)| !has_failed || *error != UNREAD_STORE_ERROR);
         let (mut names, errors): (Vec<_>, Vec<_>) = failures.unzip();
         names.sort_unstable();
         match errors.first() {
