@@ -31,7 +31,7 @@ A start that rebuilds a run reads its records once more.
 ## Remaining
 
 - While the parts of a full run are unmerged, the partitions do not cover the later runs, so lookups are slow until the disk has room.
-- If no replica has the record, and the damage crosses the end of a chunk, its placeholder moves that end. The later runs are then built again.
+- A placeholder that crosses the end of a chunk moved that end, and the later runs were built again. [A later fix](bug-moved-chunk-ends.md) keeps them.
 
 ## Tests
 

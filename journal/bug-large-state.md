@@ -42,6 +42,8 @@ The peers kept 16 MiB of log beyond `log_retention_len`, whatever the state's le
 
 ## Tests
 
+`resumes_a_long_state_from_another_source_only_for_the_same_checkpoint` covers a later fix: a catch-up keeps the received part of the state when it changes its source. It needs the same mark, length and first chunk, so a busy ledger, whose next source has a later checkpoint, gains nothing.
+
 `writes_a_checkpoint_in_parts_with_the_bytes_of_its_whole_encoding`, `resumes_a_long_state_after_lost_chunks_unless_its_source_stays_silent`, `keeps_as_much_log_for_a_lagging_peer_as_its_catch_up_would_copy` and `repairs_a_record_over_a_link_that_is_slower_than_the_first_timeout`. No test measures the memory.
 
-An independent try of the repair finished at 500 kB/s, but repaired nothing at 250 kB/s. The likely cause, by reading, is that a reply older than `max_clock_error_ms` is dropped before it can lengthen the timeout. That case is open, and has no test.
+An independent try of the repair finished at 500 kB/s, but repaired nothing at 250 kB/s. [That has its own entry](bug-slow-repairs.md).

@@ -29,7 +29,9 @@ The placeholder keeps asking for the block, and a repair removes all its overlay
 
 `loses_only_the_changed_record_of_a_block_that_no_peer_has` changes one record in six ways, with and without a run and a restart. Three of them are another history's binding of the same request.
 
-## What remains
+## What remained
+
+[The lists of records](bug-lost-neighbours.md) have closed these three cases.
 
 - A run proves no blob. Trees and certificates are computed again; an admin action in that block stays lost.
 - A run proves nothing after `cluster accept-archive`, since the acceptance ends its check at the first lost record.

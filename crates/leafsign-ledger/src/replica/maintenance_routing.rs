@@ -7,9 +7,7 @@ use leafsign_protocol::operator::{
 };
 use leafsign_protocol::{Mark, Priority, Refusal};
 
-use super::maintenance::{
-    CheckpointEvent, Chunk, ExportEvent, PrefixRequest, ScrubEvent, is_ledger_full,
-};
+use super::maintenance::{CheckpointEvent, Chunk, ExportEvent, ScrubEvent, is_ledger_full};
 use super::messages::{PeerMessage, Request};
 use super::requests::Proposer;
 use super::{Action, Replica};
@@ -141,9 +139,9 @@ impl Replica {
         for item in items {
             let Err(Refusal::RecordDamaged { offset }) = item.result else { continue };
             self.scrub.record_waiting_request(now);
-            if !self.scrub.is_record_lost(offset, &self.peers.list_repair_sources(now))
-                && !self.is_lost_on_all_replicas(offset)
-            {
+            let is_lost = self.scrub.is_record_lost(offset, &self.peers.list_repair_sources(now))
+                && (!self.repairs_blocks(offset) || self.scrub.is_record_overlaid(offset));
+            if !is_lost && !self.is_lost_on_all_replicas(offset) {
                 item.result = Err(Refusal::TreeNotReady);
             }
         }
@@ -233,7 +231,7 @@ impl Replica {
         let job = match event {
             ScrubEvent::Verify { cursor, byte_count } => {
                 let sources = self.peers.list_repair_sources(self.now.monotonic);
-                let lost_offsets = self.scrub.list_lost_offsets(&sources);
+                let lost_offsets = self.scrub.start_overlays(&sources);
                 let unindexed_offset = self
                     .scrub
                     .get_unindexed_offset()
@@ -248,15 +246,13 @@ impl Replica {
                 let install_count = self.summary.install_count;
                 Job::scrub_archive(ScrubOrigin { install_count, cursor, accepted_losses }, plan)
             }
-            ScrubEvent::Repair { install_count, cursor, offset, records, is_verified } => {
+            ScrubEvent::Repair { install_count, cursor, offset, records, kind } => {
                 let origin = ScrubOrigin { install_count, cursor, accepted_losses };
-                Job::repair_archive(origin, offset, records, is_verified)
+                Job::repair_archive(origin, offset, records, kind)
             }
             ScrubEvent::Request { peer, sequence, offset } if self.repairs_blocks(offset) => {
-                let message = PeerMessage::PrefixRequest {
-                    sequence,
-                    request: PrefixRequest::Blocks { offset },
-                };
+                let request = self.choose_block_request(offset);
+                let message = PeerMessage::PrefixRequest { sequence, request };
                 return self.send_to_peer(peer, Priority::Log, message, actions);
             }
             ScrubEvent::Request { peer, sequence, offset } => {

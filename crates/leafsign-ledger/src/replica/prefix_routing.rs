@@ -3,7 +3,9 @@
 use leafsign_protocol::operator::{ArchiveVerification, OperatorError, OperatorReply};
 use leafsign_protocol::{Address, Mark, Priority, Refusal, Slot};
 
-use super::maintenance::{PrefixEvent, PrefixRequest, PrefixVerification, PrefixView};
+use super::maintenance::{
+    PrefixEvent, PrefixReport, PrefixRequest, PrefixVerification, PrefixView,
+};
 use super::marks::MarkLookupResult;
 use super::messages::{PeerMessage, Request};
 use super::requests::Proposer;
@@ -109,6 +111,14 @@ impl Replica {
                 }
                 None
             }
+            (Some(_), PrefixRequest::ProvenRecords { digest, offset }) => {
+                let job =
+                    Job::read_proven_records(self.summary.install_count, caller, digest, offset);
+                if self.start_job(job, actions) {
+                    return;
+                }
+                None
+            }
             (Some(prefix), PrefixRequest::Hashes { digest, position }) => {
                 prefix.read_hashes(&digest, position)
             }
@@ -122,6 +132,17 @@ impl Replica {
     pub(super) fn repairs_blocks(&self, offset: u64) -> bool {
         self.summary.header.has_version_5()
             && self.prefix.as_ref().is_some_and(|prefix| prefix.has_block_hash(offset))
+    }
+
+    /// Returns what the scrub's latest request asks for, if [`Self::repairs_blocks`] holds for `offset`.
+    pub(super) fn choose_block_request(&mut self, offset: u64) -> PrefixRequest {
+        let report = self.prefix.as_ref().and_then(|prefix| prefix.get_report());
+        match report.filter(|_| self.summary.header.has_version_6()) {
+            Some(PrefixReport { digest, .. }) if self.scrub.request_proven_records(digest) => {
+                PrefixRequest::ProvenRecords { digest, offset }
+            }
+            _ => PrefixRequest::Blocks { offset },
+        }
     }
 
     pub(super) fn accept_prefix(&mut self, caller: Caller, actions: &mut Vec<Action>) {

@@ -1,12 +1,13 @@
 //! The hash of every applied entry, against which marks are checked.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use leafsign_protocol::Mark;
 use serde::{Deserialize, Serialize};
 
 use super::records::{BlobKind, Records};
-use crate::storage::StorageError;
+use crate::storage::{ArchiveRecord, StorageError};
 
 /// Hashes that move to the archive together.
 const BLOCK_HASH_COUNT: usize = 4096;
@@ -21,6 +22,12 @@ pub struct History {
     recent_hashes: Vec<ShortHash>,
     /// The first index and the archive offset of each block of earlier hashes.
     blocks: Arc<Vec<(u64, u64)>>,
+}
+
+/// A pass over the archive's records that finds misplaced blocks of hashes.
+#[derive(Clone, Debug, Default)]
+pub struct BlockScan {
+    first_hashes: BTreeSet<ShortHash>,
 }
 
 impl History {
@@ -72,18 +79,42 @@ impl History {
             Ok(block) if block.get(position..).is_some_and(|it| it.starts_with(&expected)) => {
                 Ok(Some(true))
             }
-            block => self.verify_block(*offset, &block?, records).map(|()| Some(false)),
+            block => self.verify_block(*offset, &block?, records).map(|it| it.then_some(false)),
         }
     }
 
-    /// Fails with `DamagedRecord` if `block`, which was read at `offset`, may be misplaced.
+    /// Adds the record at `offset` to `scan`, if a block of earlier hashes belongs there.
+    pub fn extend_block_scan(&self, scan: &mut BlockScan, offset: u64, record: &ArchiveRecord<'_>) {
+        if let ArchiveRecord::Blob { kind, bytes } = record
+            && *kind == BlobKind::EntryHashes as u8
+            && self.blocks.binary_search_by_key(&offset, |(_, offset)| *offset).is_ok()
+        {
+            scan.first_hashes.extend(bytes.first_chunk::<{ size_of::<ShortHash>() }>());
+        }
+    }
+
+    /// Fails unless `scan`, which covers the records below `end`, has found another block at each offset.
+    /// No two entries have one hash, so a repeated block has overwritten another.
+    pub fn verify_block_scan(&self, scan: &BlockScan, end: u64) -> Result<(), String> {
+        let expected_count = self.blocks.partition_point(|(_, offset)| *offset < end);
+        match scan.first_hashes.len() {
+            count if count == expected_count => Ok(()),
+            count => Err(format!(
+                "the archive has {count} distinct blocks of entry hashes below offset {end}, \
+                 expected {expected_count}"
+            )),
+        }
+    }
+
+    /// Fails with `DamagedRecord` if `block`, which was read at `offset`, may be misplaced. Returns false
+    /// if no repair can change that, so that a mismatch with `block` proves nothing.
     fn verify_block(
         &self,
         offset: u64,
         block: &[u8],
         records: &Records<'_>,
-    ) -> Result<(), StorageError> {
-        let Records::Archive(archive) = records else { return Ok(()) };
+    ) -> Result<bool, StorageError> {
+        let Records::Archive(archive) = records else { return Ok(true) };
         let reader = archive.create_reader();
         if reader.is_unanchored(offset) {
             reader.verify_placement(offset)?;
@@ -93,6 +124,15 @@ impl History {
                 if other_offset != offset
                     && reader.has_unverified_blob_bytes(other_offset, 0, prefix)
                 {
+                    // An operator has accepted the repeated block, or release 0.5.0 has verified it.
+                    if reader.is_prefix_verified() {
+                        tracing::warn!(
+                            offset,
+                            other_offset,
+                            "cannot check a mark: two blocks of hashes are equal"
+                        );
+                        return Ok(false);
+                    }
                     reader.report_misplaced(other_offset);
                     return Err(reader.report_misplaced(offset));
                 }
@@ -100,7 +140,7 @@ impl History {
         }
         // A repair may have replaced it since the first read.
         match records.read_blob(BlobKind::EntryHashes, offset)? == block {
-            true => Ok(()),
+            true => Ok(true),
             false => Err(reader.report_misplaced(offset)),
         }
     }

@@ -92,7 +92,7 @@ pub use self::decision::{
 };
 pub use self::effects::{Effects, Reply, SignedItem};
 pub use self::hashed_map::HashedMap;
-pub use self::history::History;
+pub use self::history::{BlockScan, History};
 pub use self::key::{Key, KeyIdentity, Tree};
 use self::layouts::LAST_LAYOUT_VERSION;
 pub use self::leaf_hashes::{LeafHashes, LeafLocation, LeafLocations};

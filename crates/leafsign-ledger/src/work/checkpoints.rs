@@ -180,7 +180,11 @@ fn read_first_records(
     Ok(Some(records).filter(|records| !records.is_empty()))
 }
 
-fn create_answer(install_count: u64, caller: Caller, reply: Option<OperatorReply>) -> JobOutput {
+pub(super) fn create_answer(
+    install_count: u64,
+    caller: Caller,
+    reply: Option<OperatorReply>,
+) -> JobOutput {
     let error =
         || OperatorError::Unavailable("the replica does not hold this checkpoint's data".into());
     JobOutput::Answer { install_count, caller, result: reply.ok_or_else(error) }

@@ -60,7 +60,7 @@ pub use self::log_writer::{LogTask, LogWriter};
 pub use self::lookahead::DecoderSettings;
 pub use self::prefix::{PrefixCheck, PrefixResult, PrefixTask};
 pub use self::public_keys::PublicKeyQuery;
-pub use self::scrub::{ScrubOrigin, ScrubPlan};
+pub use self::scrub::{CopyKind, ScrubOrigin, ScrubPlan};
 pub use self::snapshot::{AppliedSummary, PrefixSummary, Snapshot};
 use crate::ReplicaError;
 use crate::state::{Effects, Lookup, SignBatch};

@@ -3,6 +3,7 @@
 use leafsign_protocol::operator::OperatorReply;
 
 use super::applier::Applier;
+use super::checkpoints::create_answer;
 use super::jobs::{Caller, Job, JobContext, JobOutput, JobQueueKind};
 use super::prefix::{PrefixCheck, PrefixResult, PrefixTask};
 use super::snapshot::PrefixSummary;
@@ -72,6 +73,20 @@ impl Job {
             let blocks = context.get_archive().read_block_copy(layout, offset)?;
             let result = Ok(OperatorReply::Chunk(blocks.into()));
             Ok(JobOutput::Answer { install_count, caller, result })
+        })
+    }
+
+    /// Reads the records from `offset` that are proven under the block hashes with `digest`, for a peer.
+    pub fn read_proven_records(
+        install_count: u64,
+        caller: Caller,
+        digest: [u8; 32],
+        offset: u64,
+    ) -> Self {
+        Self::new(JobQueueKind::Export, move |context| {
+            let records = context.get_archive().read_proven_copy(&digest, offset)?;
+            let reply = (!records.is_empty()).then(|| OperatorReply::Archive(records.into()));
+            Ok(create_answer(install_count, caller, reply))
         })
     }
 }

@@ -41,6 +41,16 @@ pub struct ScrubPlan {
     pub resumption_offsets: Vec<u64>,
 }
 
+/// What a peer has sent for a damaged record.
+#[derive(Clone, Copy, Debug)]
+pub enum CopyKind {
+    Verified,
+    /// Blocks, or records of which some are misplaced on the peer.
+    Unverified,
+    /// Records that the peer has proven under the block hashes with this digest.
+    Proven([u8; 32]),
+}
+
 /// The state that a scrub job belongs to.
 #[derive(Debug)]
 pub struct ScrubOrigin {
@@ -105,7 +115,7 @@ impl Job {
         origin: ScrubOrigin,
         offset: u64,
         records: Bytes,
-        is_verified: bool,
+        kind: CopyKind,
     ) -> Self {
         let install_count = origin.install_count;
         Self::create_scrub_job(origin, move |context, _| {
@@ -114,9 +124,12 @@ impl Job {
             let checkpoint_file = context.checkpoint_file.lock();
             let mut is_copy_valid = false;
             if checkpoint_file.install_count == install_count {
-                let result = match is_verified {
-                    true => archive.repair(offset, &records),
-                    false => archive.repair_from_unverified(offset, &records),
+                let result = match kind {
+                    CopyKind::Verified => archive.repair(offset, &records),
+                    CopyKind::Unverified => archive.repair_from_unverified(offset, &records),
+                    CopyKind::Proven(digest) => {
+                        archive.repair_from_proven(&digest, offset, &records)
+                    }
                 };
                 match result {
                     Ok(()) => is_copy_valid = true,

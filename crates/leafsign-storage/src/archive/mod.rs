@@ -7,7 +7,7 @@
 //! | `retained`, `renamed_repair` | replaced files that may hold the only copy of a record |
 //! | `source_repair` | the repair of a stopped archive from another directory |
 //! | `checksums`, `span_table` | what reveals valid records that were not appended there |
-//! | `prefix`, `block_hashes`, `block_copies`, `record_proofs` | the hashed blocks of the records that have no anchors |
+//! | `prefix`, `block_hashes`, `block_copies`, `record_proofs`, `record_lists` | the hashed blocks of the records that have no anchors |
 //! | `index` | the indexes on disk, and the request lookup |
 //! | `remote`, `partial` | the old segments and indexes that a source has not supplied yet |
 //! | `reader`, `search`, `scrub` | reads beside the appends |
@@ -27,6 +27,7 @@ mod placeholders;
 mod prefix;
 mod reader;
 mod record;
+mod record_lists;
 mod record_proofs;
 mod remote;
 mod renamed_repair;
@@ -132,6 +133,7 @@ impl Archive {
     pub fn is_own_file(name: &str) -> bool {
         [migration::FILE_NAME, migration::INDEX_FILE_NAME, index::tail::FILE_NAME].contains(&name)
             || name == block_hashes::FILE_NAME
+            || name.starts_with(segment_names::RECORD_LIST_PREFIX)
             || span_table::SpanTable::is_own_file(name)
             || segments::parse_file_name(name).is_some()
             || retained::RetainedSegment::parse_name(name).is_some()

@@ -60,7 +60,7 @@ impl ArchiveReader {
     fn adopt_peer_placeholders(&self, offset: u64, records: &[u8]) -> Result<()> {
         for (indexes, record) in parse_records_at(records, offset).flatten() {
             let range = offset + indexes.start as u64..offset + indexes.end as u64;
-            let local = self.read_zero_filled(range.clone())?;
+            let local = self.catalog.segments.read_zero_filled(range.clone())?;
             let is_record =
                 |start| starts_with_record(&local[(start - range.start) as usize..], start);
             let is_known =
@@ -75,17 +75,25 @@ impl ArchiveReader {
     }
 
     /// Replaces the start of `local`, whose requests are unknown, with the first of the peer's valid
-    /// `records`. Such a placeholder can end inside a record, where the next one continues.
+    /// `records`. Such a placeholder can end inside a record, where the next one continues. It also replaces
+    /// the adjacent ones that `records` reach.
     pub(super) fn fill_unknown_placeholder(
         &self,
         mut local: Placeholder,
         records: &[u8],
     ) -> Result<()> {
         let (segments, offset) = (&self.catalog.segments, local.range.start);
+        let mut unknown_end = local.range.end;
+        while unknown_end < offset + records.len() as u64
+            && let Ok(Some(next)) = Placeholder::read(segments, unknown_end)
+            && next.requests == LostRequests::Unknown
+        {
+            unknown_end = next.range.end;
+        }
         let received =
             (parse_records_at(records, offset).flatten()).take_while(|(range, record)| {
                 !matches!(record, ArchiveRecord::Placeholder(_))
-                    && offset + (range.start as u64) < local.range.end
+                    && offset + (range.start as u64) < unknown_end
             });
         let len = received.last().map_or(0, |(range, _)| range.end);
         let end = offset + len as u64;

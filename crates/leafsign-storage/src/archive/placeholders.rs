@@ -12,16 +12,14 @@ use std::ops::{ControlFlow, Range};
 
 use super::ArchiveReader;
 use super::frame::ANCHORED_OVERHEAD_LEN;
-use super::index::terms::{TermHasher, ZONE_LEN};
-use super::index::{Placeholder, TailIndex, compute_binding_hash};
+use super::index::TailIndex;
+use super::index::terms::ZONE_LEN;
 use super::record::{
-    ArchiveRecord, LostRequests, MAX_BINDING_RECORD_LEN, MAX_BLOB_LEN, MIN_PLACEHOLDER_LEN,
-    RequestHash, encode_placeholder, parse_records_at, skip_records, starts_with_record,
+    ArchiveRecord, LostRequests, MAX_BLOB_LEN, MAX_COPY_LEN, MIN_PLACEHOLDER_LEN, RequestHash,
+    encode_placeholder, parse_records_at, skip_records, starts_with_record,
 };
 use super::segments::PLACEHOLDER_DETAIL;
 use crate::{Result, StorageError};
-
-const SECTOR_LEN: usize = 512;
 
 /// The longest placeholder with unknown requests. Longer damage gets several, so each fits in a reply.
 const MAX_UNKNOWN_LEN: u64 = 1 << 20;
@@ -63,7 +61,7 @@ impl ArchiveReader {
             self.catalog.list_runs().last().map_or(0, |run| run.get_coverage().range.end);
         // The indexing verifies whole spans.
         let stops_indexing = offset >= self.catalog.checksums.find_span_start(runs_end)?;
-        let proofs = match start < segments.get_hashed_len() {
+        let mut proofs = match start < segments.get_hashed_len() {
             true => self.load_record_proofs()?,
             false => None,
         };
@@ -82,18 +80,26 @@ impl ArchiveReader {
                     result => result?,
                 };
             }
-            let proven_record = match &proofs {
+            let proven_record = match &mut proofs {
                 Some(proofs) => self.read_proven_record(proofs, start)?,
                 None => None,
             };
-            let end = match record_starts.find_next_start(start) {
+            let next_start = record_starts.find_next_start(start);
+            let mut max_end = next_start.unwrap_or_else(|| self.find_next_run_start(start));
+            // No index lists a blob, and no search finds one in a block without its hash.
+            if let Some(proofs) = proofs.as_mut().filter(|_| proven_record.is_none()) {
+                let starts =
+                    start + MIN_PLACEHOLDER_LEN as u64..max_end.min(start + MAX_COPY_LEN as u64);
+                max_end = self.find_listed_record(proofs, starts)?.unwrap_or(max_end);
+            }
+            let end = match next_start {
                 _ if let Some(record) = proven_record => {
                     let end = start + record.len() as u64;
                     segments.insert_overlay(start, record);
                     Some(end)
                 }
-                Some(next_start) => self.overlay_listed(start..next_start, &record_starts),
-                None if allows_unknown => self.overlay_unlisted(start)?,
+                Some(_) => self.overlay_listed(start..max_end, &record_starts),
+                None if allows_unknown => self.overlay_unlisted(start..max_end)?,
                 None => None,
             };
             let Some(end) = end else { break };
@@ -129,14 +135,18 @@ impl ArchiveReader {
         Some(end)
     }
 
-    /// Overlays the damaged bytes from `start` to the next valid record, and returns the placeholder's end.
-    fn overlay_unlisted(&self, start: u64) -> Result<Option<u64>> {
+    /// Overlays the damaged bytes from `start` to the next valid record, or to `max_end`, where a record
+    /// ends. Returns the placeholder's end.
+    fn overlay_unlisted(&self, Range { start, end: max_end }: Range<u64>) -> Result<Option<u64>> {
         let (flushed_len, min_len) = (self.get_flushed_len(), MIN_PLACEHOLDER_LEN as u64);
         // A cut leaves room for the next placeholder.
-        let search_end = flushed_len.min(start + MAX_UNKNOWN_LEN + min_len);
-        let cut = if search_end < flushed_len { start + MAX_UNKNOWN_LEN } else { flushed_len };
+        let search_end = max_end.min(start + MAX_UNKNOWN_LEN + min_len);
+        let cut = if search_end < max_end { start + MAX_UNKNOWN_LEN } else { max_end };
         let max_record_len = (ANCHORED_OVERHEAD_LEN + 1 + MAX_BLOB_LEN) as u64;
-        let bytes = self.read_zero_filled(start..flushed_len.min(search_end + max_record_len))?;
+        let bytes = self
+            .catalog
+            .segments
+            .read_zero_filled(start..flushed_len.min(search_end + max_record_len))?;
         let is_record = |end: &u64| starts_with_record(&bytes[(end - start) as usize..], *end);
         let end = (start + min_len..search_end).find(is_record).unwrap_or(cut);
         let Some(placeholder) = encode_placeholder(start..end, LostRequests::Unknown) else {
@@ -200,9 +210,18 @@ impl ArchiveReader {
         }
     }
 
+    /// Returns the start of the first run after the record at `offset`, or else the flushed length. A
+    /// placeholder that passed it would make that run useless.
+    fn find_next_run_start(&self, offset: u64) -> u64 {
+        let runs = self.catalog.list_run_files();
+        let mut starts = runs.iter().map(|run| run.get_coverage().range.start);
+        let start = starts.find(|start| *start >= offset + MIN_PLACEHOLDER_LEN as u64);
+        start.unwrap_or(self.get_flushed_len())
+    }
+
     /// Returns none if no index covers `offset`, or if an intact record contradicts the tail index.
     fn list_record_starts(&self, offset: u64) -> Result<RecordStarts> {
-        let runs = self.catalog.list_runs();
+        let runs = self.catalog.list_run_files();
         if let Some(run) = runs.iter().find(|run| run.get_coverage().range.contains(&offset)) {
             let range = offset..offset + self.catalog.segments.segment_len;
             return TailIndex::from_run(run, range).map(RecordStarts::new);
@@ -213,95 +232,27 @@ impl ArchiveReader {
         };
         // The file can be of a later checkpoint than the one to which a restart has truncated the archive.
         tail.truncate(self.get_flushed_len());
-        let (range, starts) = (tail.range.clone(), RecordStarts::new(tail));
         // An overlay disables its span's checksum, which reveals misplaced or foreign records.
-        let bytes = self.read_zero_filled(range.clone())?;
-        if let Some(offset) = find_contradiction(&starts.requests, &bytes, range.start) {
-            tracing::warn!(offset, "ignoring the tail index: an intact record contradicts it");
-            return Ok(RecordStarts::default());
-        }
-        Ok(starts)
-    }
-
-    /// Returns the unverified bytes of `range`, with zeros around each unreadable sector.
-    pub(super) fn read_zero_filled(&self, range: Range<u64>) -> Result<Vec<u8>> {
-        let len = range.end.saturating_sub(range.start) as usize;
-        match self.catalog.segments.read_unverified(range.start, len) {
-            Err(error) if error.is_corruption() && len <= SECTOR_LEN => Ok(vec![0; len]),
-            Err(error) if error.is_corruption() => {
-                let middle = range.start.midpoint(range.end);
-                let mut bytes = self.read_zero_filled(range.start..middle)?;
-                bytes.extend(self.read_zero_filled(middle..range.end)?);
-                Ok(bytes)
-            }
-            result => result,
-        }
+        Ok(match tail.matches_records(&self.catalog.segments)? {
+            true => RecordStarts::new(tail),
+            false => RecordStarts::default(),
+        })
     }
 
     /// Returns the offset of the first valid record within `range`, also between two unreadable sectors.
-    fn find_intact_record(&self, range: Range<u64>) -> Option<u64> {
-        let bytes = self.read_zero_filled(range.clone()).ok()?;
+    pub(super) fn find_intact_record(&self, range: Range<u64>) -> Option<u64> {
+        let bytes = self.catalog.segments.read_zero_filled(range.clone()).ok()?;
         range
             .clone()
             .find(|&offset| starts_with_record(&bytes[(offset - range.start) as usize..], offset))
     }
 }
 
-/// Returns the offset of the first valid record in `bytes`, read at `base_offset`, that has one of
-/// `starts` inside it, or another request than `starts` lists. Placeholders contradict nothing.
-fn find_contradiction(
-    starts: &BTreeMap<u64, Option<RequestHash>>,
-    bytes: &[u8],
-    base_offset: u64,
-) -> Option<u64> {
-    let (mut offset, mut max_len) = (base_offset, usize::MAX);
-    while let rest @ [_, ..] = &bytes[(offset - base_offset) as usize..] {
-        let rest = &rest[..rest.len().min(max_len)];
-        let Some(Ok((range, record))) = parse_records_at(rest, offset).next() else {
-            // The limit bounds the bytes that are checksummed for each damaged byte.
-            (offset, max_len) = (offset + 1, MAX_BINDING_RECORD_LEN);
-            continue;
-        };
-        let end = offset + range.end as u64;
-        let has_inner_start = starts.range(offset + 1..end).next().is_some();
-        let is_consistent = match (record, starts.get(&offset).copied().flatten()) {
-            (ArchiveRecord::Placeholder(_), _) => true,
-            _ if has_inner_start => false,
-            (ArchiveRecord::Blob { .. }, request) => request.is_none(),
-            (ArchiveRecord::Binding(binding), request) => request.is_some_and(|request| {
-                compute_binding_hash(&TermHasher::new(&request.hash_key), &binding) == request.hash
-            }),
-        };
-        if !is_consistent {
-            return Some(offset);
-        }
-        (offset, max_len) = (end, usize::MAX);
-    }
-    None
-}
-
 impl RecordStarts {
     fn new(index: TailIndex) -> Self {
-        let TailIndex { hash_key, range, zone_starts, bindings, placeholders } = index;
-        let mut requests = BTreeMap::from_iter(
-            zone_starts.into_iter().chain([range.end]).map(|start| (start, None)),
-        );
-        requests.extend(
-            bindings.into_iter().map(|(start, hash)| (start, Some(RequestHash { hash_key, hash }))),
-        );
-        let mut unknown_ranges = Vec::new();
-        for Placeholder { range, requests: lost_requests } in placeholders {
-            match lost_requests {
-                LostRequests::None => _ = requests.insert(range.start, None),
-                LostRequests::First(request) => _ = requests.insert(range.start, Some(request)),
-                LostRequests::Unknown => {
-                    requests.insert(range.start, None);
-                    requests.entry(range.end).or_default();
-                    unknown_ranges.push(range);
-                }
-            }
-        }
-        Self { requests, unknown_ranges }
+        let unknown = index.placeholders.iter().filter(|it| it.requests == LostRequests::Unknown);
+        let unknown_ranges = unknown.map(|it| it.range.clone()).collect();
+        Self { requests: index.list_requests(), unknown_ranges }
     }
 
     fn find_next_start(&self, offset: u64) -> Option<u64> {

@@ -83,7 +83,8 @@ impl ArchiveReader {
 
     /// Makes the next opening of the archive install the present hashes. No truncation may run.
     pub fn save_installed_hashes(&self) -> Result<()> {
-        let Some(RecordProofs { installed, mut record_hashes }) = self.load_record_proofs()? else {
+        let Some(RecordProofs { installed, mut record_hashes, .. }) = self.load_record_proofs()?
+        else {
             return Ok(());
         };
         let InstalledHashes { hashes, is_accepted, is_index_verified } = installed;
@@ -103,7 +104,7 @@ impl ArchiveReader {
         let file = read_hashes_file(&self.catalog.segments)?;
         let file = file.filter(|file| file.hashes == installed.hashes.as_bytes());
         let record_hashes = file.map(|file| file.record_hashes).unwrap_or_default();
-        Ok(Some(RecordProofs { installed, record_hashes }))
+        Ok(Some(RecordProofs { installed, record_hashes, list: None }))
     }
 
     /// Returns the files' unverified bytes of the blocks at `indexes`, with zeros in place of each
@@ -172,6 +173,33 @@ impl ArchiveReader {
     /// Returns the installed hashes if they cover `offset`.
     pub(super) fn find_installed_hashes(&self, offset: u64) -> Option<InstalledHashes> {
         self.get_installed_hashes().filter(|it| offset < it.hashes.get_layout().get_prefix_len())
+    }
+
+    /// Returns the length of the prefix if the installed hashes have `digest`.
+    pub(super) fn find_prefix_len(&self, digest: &[u8; 32]) -> Option<u64> {
+        let hashes = self.get_installed_hashes()?.hashes;
+        (hashes.get_digest() == *digest).then(|| hashes.get_layout().get_prefix_len())
+    }
+
+    /// Saves each block in `range` of an accepted prefix that lacks its hash, unless an earlier call has.
+    /// Call it before a write of single records.
+    pub(super) fn keep_replaced_blocks(&self, range: Range<u64>) -> Result<()> {
+        let Some(installed) = self.get_installed_hashes().filter(|it| it.is_accepted) else {
+            return Ok(());
+        };
+        let (file_system, layout) =
+            (&*self.catalog.segments.file_system, installed.hashes.get_layout());
+        for index in layout.locate_blocks(range) {
+            let name =
+                format!("{REPLACED_BLOCK_PREFIX}{}", layout.locate_bytes(index..index + 1).start);
+            if file_system.open_file(&name)?.is_none()
+                && let block = self.read_blocks(layout, index..index + 1)?
+                && !installed.hashes.matches_block(index, &block)
+            {
+                crate::replace_file(file_system, &name, &block)?;
+            }
+        }
+        Ok(())
     }
 
     /// Durably replaces each block that lacks its hash, and has it with `bytes` written at `offset`,

@@ -5,13 +5,14 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use super::ArchiveReader;
-use super::frame::{ANCHORED_OVERHEAD_LEN, is_anchored_frame};
+use super::frame::{ANCHORED_OVERHEAD_LEN, HEADER_LEN, is_anchored_frame};
 use super::index::terms::ZONE_LEN;
 use super::index::{PartitionScrub, Placeholder};
 use super::record::{
     ArchiveRecord, LostRequests, MAX_BLOB_LEN, encode_placeholder, find_missing_anchor,
     is_placeholder_frame, parse_records_at, verify_received_records,
 };
+use super::record_lists::ListCursor;
 use crate::error::ensure_argument;
 use crate::{Result, StorageError};
 
@@ -24,6 +25,8 @@ pub struct ScrubCursor {
     run_position: Option<((u64, u64), u64)>,
     /// It advances after the last run.
     partition_position: PartitionScrub,
+    /// It advances beside the other positions, and faster.
+    list_position: ListCursor,
     /// Passes over the whole archive that this cursor has finished.
     pub pass_count: u64,
 }
@@ -44,6 +47,7 @@ impl ArchiveReader {
         if self.catalog.segments.remote.is_partial() {
             return Ok(());
         }
+        self.update_record_lists(&mut cursor.list_position)?;
         let result = match cursor.run_position {
             None => self.scrub_records(cursor, max_len),
             Some((chunks, position)) => self.scrub_run(cursor, chunks, position, max_len),
@@ -71,6 +75,12 @@ impl ArchiveReader {
         for suspect in segments.list_suspects() {
             let flushed_len = segments.get_flushed_len();
             segments.remove_outdated_overlays(suspect);
+            // Until its reload, the index knows no record that starts in a partly repaired placeholder.
+            let header = segments.read_unverified(suspect, HEADER_LEN).unwrap_or_default();
+            if is_placeholder_frame(&header) && self.is_placeholder(suspect) {
+                offsets.insert(suspect);
+                continue;
+            }
             let (start, mut placeholder_offset) = (self.find_record_start(suspect)?, None);
             match segments.scan_records(start..flushed_len.min(suspect + 1), |range, record| {
                 placeholder_offset =
@@ -250,7 +260,8 @@ impl ArchiveReader {
             matches!(parse_records_at(bytes, offset + index as u64).next(), Some(Ok(_)))
         };
         let scan_end = offset + (records.len() + ANCHORED_OVERHEAD_LEN + MAX_BLOB_LEN) as u64;
-        let local = self.read_zero_filled(offset..scan_end.min(self.get_flushed_len()))?;
+        let local =
+            self.catalog.segments.read_zero_filled(offset..scan_end.min(self.get_flushed_len()))?;
         let ranges = parse_records_at(records, offset).flatten().map(|(range, _)| range);
         let ranges = ranges.take_while(|range| {
             // `local` can have zeros in place of a record beside an unreadable sector.

@@ -20,7 +20,7 @@ use super::record::{
 };
 use super::remote::RemoteFiles;
 use super::retained::RetainedSegments;
-use super::segment_names::FILE_HEADER_LEN;
+use super::segment_names::{FILE_HEADER_LEN, RECORD_LIST_PREFIX};
 pub use super::segment_names::{format_file_name, parse_file_name};
 use crate::document::{decode_document, encode_document};
 use crate::error::ensure_argument;
@@ -36,6 +36,7 @@ const MAX_SUSPECT_COUNT: usize = 64;
 /// Normally holds the rest of a scan's last record.
 const SCAN_MARGIN_LEN: usize = 512;
 const SCAN_READ_LEN: usize = 256 << 10;
+const SECTOR_LEN: usize = 512;
 
 pub struct Segments {
     /// It is `remote`.
@@ -172,6 +173,21 @@ impl Segments {
             self.read_files(offset + range.start as u64, &mut bytes[range])?;
         }
         Ok(bytes)
+    }
+
+    /// Returns the unverified bytes of `range`, with zeros around each unreadable sector.
+    pub fn read_zero_filled(&self, range: Range<u64>) -> Result<Vec<u8>> {
+        let len = range.end.saturating_sub(range.start) as usize;
+        match self.read_unverified(range.start, len) {
+            Err(error) if error.is_corruption() && len <= SECTOR_LEN => Ok(vec![0; len]),
+            Err(error) if error.is_corruption() => {
+                let middle = range.start.midpoint(range.end);
+                let mut bytes = self.read_zero_filled(range.start..middle)?;
+                bytes.extend(self.read_zero_filled(middle..range.end)?);
+                Ok(bytes)
+            }
+            result => result,
+        }
     }
 
     /// Returns `range` of the segments whose names have `prefix` in front, with zeros for what is missing
@@ -372,7 +388,8 @@ impl Segments {
         if len == 0 {
             self.remote.remove_remote_files()?;
         }
-        if len < self.get_hashed_len().max(1) {
+        let removes_hashes = len < self.get_hashed_len().max(1);
+        if removes_hashes {
             self.set_installed_hashes(None);
             self.file_system.remove_file(block_hashes::FILE_NAME)?;
         }
@@ -396,7 +413,9 @@ impl Segments {
             self.unsynced.lock().files.insert(number, file);
         }
         for name in self.file_system.list_files()? {
-            if parse_file_name(&name).is_some_and(|number| number >= segment_count) {
+            if parse_file_name(&name).is_some_and(|number| number >= segment_count)
+                || (removes_hashes && name.starts_with(RECORD_LIST_PREFIX))
+            {
                 self.file_system.remove_file(&name)?;
             }
         }

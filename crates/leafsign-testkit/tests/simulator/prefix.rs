@@ -150,6 +150,51 @@ fn empty_replica_and_restored_backup_verify_against_the_anchor() {
     });
 }
 
+/// The new disk copies the block with a placeholder, so it never has that block with its hash.
+#[test]
+fn answers_the_retries_beside_a_lost_binding_after_every_disk_was_replaced() {
+    assert_passes(&create_prefix_settings(), |world| {
+        let (mut requests, prefix) = fill_prefix(world)?;
+        assert_repaired(world, &requests[..1], &prefix)?;
+        world.run_for(10_000)?;
+        let ranges = world.list_prefix_records(Slot(0), is_binding);
+        for slot in world.list_slots() {
+            world.overwrite_prefix(slot, ranges[20].start as u64, &prefix[ranges[19].clone()]);
+        }
+        requests.remove(20);
+        assert_signed(world, &requests[15..25])?;
+        for slot in world.list_slots() {
+            world.inject_fault(Fault::EraseDisks(vec![NodeId::Replica(slot)]));
+            world.run_for(20_000)?;
+            if let Some(slot) = world.find_failed_verification() {
+                world.call_replica(slot, OperatorRequest::AcceptArchive)?.expect("it is accepted");
+            }
+            assert!(world.run_until(20_000, World::are_archives_verified)?);
+        }
+        kill(world, list_replicas(world), 100);
+        world.wait_for_recovery()?;
+        assert_signed(world, &requests)?;
+        world.forget_sign_requests();
+        Ok(())
+    });
+}
+
+/// No chain covers these records, so the vote alone would choose the wrong one.
+#[test]
+fn one_intact_copy_of_the_entry_hashes_outvotes_two_with_a_repeated_block() {
+    let is_selected = is_blob::<{ BlobKind::EntryHashes as u8 }>;
+    assert_passes(&create_prefix_settings(), |world| {
+        let start = world.get_archive_len(Slot(0));
+        while world.get_archive_len(Slot(0)) < start + 2 * 32_768 {
+            send_refused_requests(world, 1);
+            world.run_for(5)?;
+        }
+        let (requests, expected) = fill_prefix(world)?;
+        misplace_records(world, [&[1], &[1], &[]], is_selected);
+        assert_repaired(world, &requests[..1], &expected)
+    });
+}
+
 fn lose_a_binding_on_every_replica(world: &mut World) -> Outcome<Vec<Request>> {
     let (requests, _) = fill_prefix(world)?;
     misplace_records(world, [&[20]; 3], is_binding);

@@ -17,6 +17,7 @@ use super::reply_timeout::ReplyTimeout;
 use crate::state::AcceptedLosses;
 use crate::storage::{MissingRanges, ScrubCursor};
 use crate::timing::{SCRUB_INTERVAL, SCRUB_PERIOD};
+use crate::work::CopyKind;
 
 /// Bytes per step, unless a pass would then take longer than [`SCRUB_PERIOD`].
 const MIN_STEP_BYTES: u64 = 1 << 20;
@@ -32,7 +33,9 @@ pub struct Scrub {
     cursor: ScrubCursor,
     step: Step,
     /// It starts anew once nothing is damaged.
-    timeout: ReplyTimeout,
+    timeout: ReplyTimeout<SentRequest>,
+    /// The latest reply that has arrived after its timeout, while a job ran.
+    late_reply: Option<ReceivedCopy>,
     /// By the offset of each damaged record. Each request for a record goes to the next peer.
     request_counts: BTreeMap<u64, usize>,
     /// The first lost record without a placeholder, in the previous step and in the latest.
@@ -50,9 +53,33 @@ pub struct Scrub {
     /// The part of `suppliers` for which the offset starts a range that the source can supply.
     /// Any other offset can be inside a record, where a placeholder starts.
     start_suppliers: BTreeMap<u64, Vec<Slot>>,
+    /// The damaged offsets that are inside a range which this replica lacks.
+    inner_offsets: BTreeSet<u64>,
+    /// The peer of the latest repair, and the offsets after the first one that its reply has reached.
+    continuation: Option<(Slot, Range<u64>)>,
+    /// The lost records that the running step overlays, and those that the previous one has overlaid.
+    overlaid_offsets: [Vec<u64>; 2],
     step_count: u64,
     /// Whether the latest step or repair may still ask for a record that every source was asked for.
     may_repeat_request: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct SentRequest {
+    peer: Slot,
+    install_count: u64,
+    offset: u64,
+    /// Whether each source was asked for this record an odd number of times before.
+    is_odd_round: bool,
+    /// Set by [`Scrub::request_proven_records`].
+    proof_digest: Option<[u8; 32]>,
+}
+
+#[derive(Clone, Debug)]
+struct ReceivedCopy {
+    request: SentRequest,
+    records: Bytes,
+    kind: CopyKind,
 }
 
 /// The result of the latest job.
@@ -81,8 +108,7 @@ pub enum ScrubEvent {
         cursor: ScrubCursor,
         offset: u64,
         records: Bytes,
-        /// Otherwise some of `records` are misplaced on the peer.
-        is_verified: bool,
+        kind: CopyKind,
     },
 }
 
@@ -91,7 +117,7 @@ enum Step {
     Waiting { until: Duration },
     Verifying,
     Repairing { offset: u64 },
-    Requesting { sequence: u64, install_count: u64, offset: u64, sent_at: Duration },
+    Requesting { sequence: u64, offset: u64, sent_at: Duration },
 }
 
 impl Scrub {
@@ -101,6 +127,7 @@ impl Scrub {
             cursor: ScrubCursor::new(entropy.checked_rem(archive_len).unwrap_or(0)),
             step: Step::Waiting { until: now },
             timeout: ReplyTimeout::default(),
+            late_reply: None,
             request_counts: BTreeMap::new(),
             unindexed_offsets: [None; 2],
             tree_check_times: BTreeMap::new(),
@@ -110,6 +137,9 @@ impl Scrub {
             missing: None,
             suppliers: BTreeMap::new(),
             start_suppliers: BTreeMap::new(),
+            inner_offsets: BTreeSet::new(),
+            continuation: None,
+            overlaid_offsets: Default::default(),
             step_count: 0,
             may_repeat_request: false,
         }
@@ -143,8 +173,11 @@ impl Scrub {
         let may_have_byte = |report: &ArchiveReport, offset: u64| {
             report.classify_range(&(offset..offset + 1)) != RangeState::Missing
         };
-        (self.suppliers, self.start_suppliers) = Default::default();
+        (self.suppliers, self.start_suppliers, self.inner_offsets) = Default::default();
         for offset in damaged_offsets {
+            if offset.checked_sub(1).is_some_and(|previous| !may_have_byte(own_report, previous)) {
+                self.inner_offsets.insert(offset);
+            }
             for (slot, report) in reports.iter().filter(|(_, it)| may_have_byte(it, offset)) {
                 self.suppliers.entry(offset).or_default().push(*slot);
                 let is_start = offset.checked_sub(1).is_none_or(|previous| {
@@ -180,6 +213,7 @@ impl Scrub {
     ) {
         if matches!(self.step, Step::Verifying) {
             self.unindexed_offsets = [self.unindexed_offsets[1], unindexed_offset];
+            self.overlaid_offsets[1] = std::mem::take(&mut self.overlaid_offsets[0]);
             let is_advancing = has_new_placeholder && unindexed_offset.is_none();
             self.step_interval = if is_advancing { Duration::ZERO } else { SCRUB_INTERVAL };
         }
@@ -194,6 +228,18 @@ impl Scrub {
         let is_pending = matches!(self.step, Step::Requesting { offset: pending, .. } | Step::Repairing { offset: pending } if pending == offset);
         let request_count = self.request_counts.get(&offset);
         request_count.is_some_and(|count| *count >= sources.len() + usize::from(is_pending))
+    }
+
+    /// Returns [`Self::list_lost_offsets`] for the step that starts now, and overlays those records.
+    pub fn start_overlays(&mut self, sources: &[Slot]) -> Vec<u64> {
+        self.overlaid_offsets[0] = self.list_lost_offsets(sources);
+        self.overlaid_offsets[0].clone()
+    }
+
+    /// Returns whether the latest finished step has tried to overlay the record at `offset`. In a block
+    /// without its hash, only that step shows whether the record itself is intact.
+    pub fn is_record_overlaid(&self, offset: u64) -> bool {
+        self.overlaid_offsets[1].contains(&offset)
     }
 
     /// Returns the offsets for which [`Self::is_record_lost`] holds.
@@ -293,7 +339,16 @@ impl Scrub {
                 0
             });
         }
-        self.request_records(now, install_count, sources)
+        let late_repair = self.late_reply.take().map(|copy| self.start_repair(copy));
+        late_repair.or_else(|| self.request_records(now, install_count, sources))
+    }
+
+    /// Call it for a [`ScrubEvent::Request`] in blocks whose hashes have `digest`. Returns whether to ask
+    /// for the records that the peer can prove, instead of its blocks. The rounds alternate, since only
+    /// blocks can be combined to one that has its hash.
+    pub fn request_proven_records(&mut self, digest: [u8; 32]) -> bool {
+        let request = self.timeout.get_latest_request().filter(|request| request.is_odd_round);
+        request.map(|request| request.proof_digest = Some(digest)).is_some()
     }
 
     pub fn handle_reply(
@@ -302,32 +357,47 @@ impl Scrub {
         frame: OperatorReplyFrame,
         sources: &[Slot],
     ) -> Option<ScrubEvent> {
-        self.timeout.record_reply(now, frame.sequence);
-        let Step::Requesting { sequence, install_count, offset, .. } = self.step else {
-            return None;
+        let request = self.timeout.record_reply(now, frame.sequence)?;
+        tracing::debug!(?request, is_ok = frame.result.is_ok(), "a peer has answered the scrub");
+        let is_awaited =
+            matches!(self.step, Step::Requesting { sequence, .. } if sequence == frame.sequence);
+        let (records, kind) = match (frame.result, request.proof_digest) {
+            (Ok(OperatorReply::Archive(records)), Some(digest)) => {
+                (records, CopyKind::Proven(digest))
+            }
+            (Ok(OperatorReply::Archive(records)), None) => (records, CopyKind::Verified),
+            (Ok(OperatorReply::Chunk(records)), None) => (records, CopyKind::Unverified),
+            _ if is_awaited => return self.request_records(now, request.install_count, sources),
+            _ => return None,
         };
-        if sequence != frame.sequence {
+        let copy = ReceivedCopy { request, records, kind };
+        if let Step::Verifying | Step::Repairing { .. } = self.step {
+            self.late_reply = Some(copy);
             return None;
         }
-        let (records, is_verified) = match frame.result {
-            Ok(OperatorReply::Archive(records)) => (records, true),
-            Ok(OperatorReply::Chunk(records)) => (records, false),
-            _ => return self.request_records(now, install_count, sources),
-        };
-        self.step = Step::Repairing { offset };
-        Some(ScrubEvent::Repair {
-            install_count,
-            cursor: self.cursor,
-            offset,
-            records,
-            is_verified,
-        })
+        Some(self.start_repair(copy))
     }
 
-    /// Asks for the record with the fewest requests. Each of `sources` is asked for each record
-    /// without a pause. After that, each step sends one request, if possible to a source that reports the
-    /// record, and each successful repair sends the next of those. Repairs and every second step prefer
-    /// `start_suppliers`, and the other steps keep a start that cannot be repaired from blocking the rest.
+    /// It also uses `copy` if its offset is no longer listed, since later damage can have evicted that.
+    fn start_repair(
+        &mut self,
+        ReceivedCopy { request, records, kind }: ReceivedCopy,
+    ) -> ScrubEvent {
+        let SentRequest { peer, install_count, offset, .. } = request;
+        self.step = Step::Repairing { offset };
+        self.continuation = Some((peer, offset + 1..offset + records.len() as u64 + 1));
+        ScrubEvent::Repair { install_count, cursor: self.cursor, offset, records, kind }
+    }
+
+    /// Sends the first of these requests:
+    ///
+    /// 1. For new damage, to each of `sources` without a pause.
+    /// 2. For the rest of a lost range that a repair has shortened, to the same peer.
+    /// 3. Once per step or successful repair, for the record with the fewest requests that a source reports.
+    ///    Repairs and every second step prefer `start_suppliers`, and the other steps keep a start that cannot
+    ///    be repaired from blocking the rest.
+    /// 4. For a new placeholder inside a lost range, to each of `sources`. Each pass over a range finds some.
+    /// 5. Once per step, for the record with the fewest requests.
     fn request_records(
         &mut self,
         now: Duration,
@@ -336,31 +406,56 @@ impl Scrub {
     ) -> Option<ScrubEvent> {
         let is_new_step = matches!(self.step, Step::Verifying);
         let has_repaired = matches!(self.step, Step::Repairing { offset } if !self.request_counts.contains_key(&offset));
-        // New damage comes first, and a pass over a lost range finds some in every step.
         self.may_repeat_request |= is_new_step || has_repaired;
+        if matches!(self.step, Step::Repairing { .. }) && !has_repaired {
+            self.continuation = None;
+        }
         self.step = Step::Waiting { until: now + self.step_interval };
         let counts = self.request_counts.iter().map(|(offset, count)| (*count, *offset));
+        let is_inner = |(_, offset): &(usize, u64)| self.inner_offsets.contains(offset);
+        let new_damage = counts.clone().filter(|it| it.0 < sources.len() && !is_inner(it)).min();
+        if let Some((peer, offsets)) = self.continuation.take_if(|_| new_damage.is_none())
+            && let Some(&offset) = self.inner_offsets.range(offsets).next()
+        {
+            // It does not count, so that each source is still asked if this one fails.
+            let request = SentRequest {
+                peer,
+                install_count,
+                offset,
+                is_odd_round: false,
+                proof_digest: None,
+            };
+            return Some(self.send_request(now, request));
+        }
         let prefers_starts = has_repaired || self.step_count.is_multiple_of(2);
         let suppliers = match prefers_starts && !self.start_suppliers.is_empty() {
             true => &self.start_suppliers,
             false => &self.suppliers,
         };
-        let supplied = counts.clone().filter(|(_, offset)| suppliers.contains_key(offset));
-        let ((request_count, offset), peers) = match (counts.clone().min()?, supplied.min()) {
-            (first, _) if first.0 < sources.len() => (first, sources),
-            (_, Some(first)) if std::mem::take(&mut self.may_repeat_request) => {
-                (first, &suppliers[&first.1][..])
-            }
-            (first, _) if is_new_step => (first, sources),
-            _ => return None,
-        };
+        let supplied =
+            counts.clone().filter(|it| it.0 >= sources.len() && suppliers.contains_key(&it.1));
+        let ((request_count, offset), peers) =
+            match (new_damage, supplied.min(), counts.clone().min()?) {
+                (Some(first), ..) => (first, sources),
+                (_, Some(first), _) if std::mem::take(&mut self.may_repeat_request) => {
+                    (first, &suppliers[&first.1][..])
+                }
+                (.., first) if first.0 < sources.len() || is_new_step => (first, sources),
+                _ => return None,
+            };
         let peer = peers[request_count.checked_rem(peers.len())?];
+        let is_odd_round = request_count / peers.len() % 2 == 1;
         self.request_counts.insert(offset, request_count + 1);
-        let sequence = self.next_sequence;
+        let request = SentRequest { peer, install_count, offset, is_odd_round, proof_digest: None };
+        Some(self.send_request(now, request))
+    }
+
+    fn send_request(&mut self, now: Duration, request: SentRequest) -> ScrubEvent {
+        let (SentRequest { peer, offset, .. }, sequence) = (request, self.next_sequence);
         self.next_sequence = sequence.wrapping_add(1);
-        self.step = Step::Requesting { sequence, install_count, offset, sent_at: now };
-        self.timeout.record_request(now, sequence);
-        Some(ScrubEvent::Request { peer, sequence, offset })
+        self.step = Step::Requesting { sequence, offset, sent_at: now };
+        self.timeout.record_request(now, sequence, request);
+        ScrubEvent::Request { peer, sequence, offset }
     }
 }
 
@@ -430,6 +525,33 @@ mod tests {
             })
         });
         assert!(is_repaired && replies.len() <= 4, "{replies:?}");
+    }
+
+    /// Both peers' replies share one link, so each further request delays the next reply.
+    #[test]
+    fn repairs_with_the_first_reply_however_late_it_is() {
+        for has_running_job in [false, true] {
+            let (mut scrub, mut sequences) = (Scrub::new(START, 0, 0), Vec::new());
+            for now in (0..120).map(Duration::from_secs) {
+                if scrub.poll(now, 0).is_some()
+                    && let Some(ScrubEvent::Request { sequence, .. }) =
+                        scrub.handle_scrubbed(now, ScrubCursor::new(0), [64].into(), (0, SOURCES))
+                {
+                    sequences.push(sequence);
+                }
+            }
+            let now = Duration::from_secs(1000);
+            assert!(!has_running_job || scrub.poll(now, 0).is_some());
+            let result = Ok(OperatorReply::Archive(Bytes::new()));
+            let frame = OperatorReplyFrame { sequence: sequences[0], result };
+            let mut event = scrub.handle_reply(now, frame, SOURCES);
+            if has_running_job {
+                assert!(event.is_none());
+                event = report_damage(&mut scrub, [128]);
+            }
+            assert!(matches!(event, Some(ScrubEvent::Repair { offset: 64, .. })), "{event:?}");
+            assert!(sequences.len() <= 7, "{sequences:?}");
+        }
     }
 
     #[test]
@@ -506,7 +628,40 @@ mod tests {
                 event = scrub.handle_reply(START, OperatorReplyFrame { sequence, result }, SOURCES);
             }
         }
-        assert_eq!(requested_offsets.last(), Some(&64), "{requested_offsets:?}");
+        assert_eq!(requested_offsets, [64, 164, 164, 64, 264, 264]);
+    }
+
+    #[test]
+    fn fetches_a_long_lost_range_from_its_supplier_without_other_requests() {
+        let create_report = |ranges| ArchiveReport {
+            archive_len: 100_000,
+            missing: Some(Arc::new(RangeList::new(ranges))),
+        };
+        let own_report = create_report(vec![1000..11_000, 20_000..20_001]);
+        let reports = [(Slot(2), own_report.clone()), (Slot(1), create_report(Vec::new()))];
+        let (mut scrub, mut requests) = (Scrub::new(START, 0, 0), Vec::new());
+        (scrub.request_counts, scrub.step_count) = ([(1000, 100)].into(), 1);
+        assert!(scrub.poll(START, 0).is_some());
+        let mut start = 1000;
+        while start < 11_000 {
+            // Each repair leaves a rest, and the index's rebuild finds another placeholder.
+            let offsets = [start, 10_500 + requests.len() as u64];
+            scrub.find_suppliers(offsets.into_iter(), &own_report, &reports);
+            let Some(ScrubEvent::Request { peer, sequence, offset }) =
+                report_damage(&mut scrub, offsets)
+            else {
+                panic!("no request follows {requests:?}")
+            };
+            requests.push((peer, offset));
+            let result = Ok(OperatorReply::Archive(vec![0; 2000].into()));
+            assert!(
+                scrub
+                    .handle_reply(START, OperatorReplyFrame { sequence, result }, SOURCES)
+                    .is_some()
+            );
+            start += 2000;
+        }
+        assert_eq!(requests, [1000, 3000, 5000, 7000, 9000].map(|offset| (Slot(1), offset)));
     }
 
     /// Returns an archive of three blobs, with a placeholder for the first `damaged_count`, and the

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use super::fixture::*;
 use crate::state::*;
 use crate::storage::{
-    Archive, ArchiveRecord, FileSystem, MemoryFileSystem, StorageError, StorageOptions,
-    parse_records_at,
+    Archive, ArchiveRecord, BlockHashes, FileSystem, IndexCheck, MemoryFileSystem, StorageError,
+    StorageOptions, compute_block_hash, parse_records_at,
 };
 
 const SEGMENT_HEADER_LEN: u64 = 32;
@@ -102,4 +102,28 @@ fn repairs_a_block_of_trees_that_another_blob_has_overwritten() {
     *other_key_block.last_mut().unwrap() += 1;
     let blob = (offset, BlobKind::Trees, &other_key_block[..]);
     assert_repairs_blob(&fixture.archive, blob, &[true], read_tree);
+}
+
+/// No repair replaces a block that has its hash, so an error would leave the mark's node waiting for ever.
+#[test]
+fn gives_no_verdict_on_a_mark_in_a_repeated_block_that_was_accepted() {
+    let mut fixture = Fixture::new("h5w8", 1);
+    (0..9000).for_each(|_| _ = fixture.append_payload(&[]));
+    let (mut records, blocks) =
+        (read_records(&fixture.archive), list_blobs(&fixture.archive, BlobKind::EntryHashes));
+    let [target, source] = [0, 1].map(|index| blocks[index].0 as usize);
+    records.copy_within(source..source + (source - target), target);
+    let mut archive = open_archive(&Arc::new(MemoryFileSystem::new()), 0);
+    archive.append_raw(&records).unwrap();
+    let layout = archive.create_reader().get_block_layout(archive.len());
+    let hashes =
+        layout.split_blocks(0, &records).flat_map(|(index, it)| compute_block_hash(index, it));
+    archive
+        .install_hashes(BlockHashes::from_bytes(layout, hashes.collect()).unwrap(), true)
+        .unwrap();
+    archive.finish_index_check(&mut IndexCheck::default()).unwrap();
+    let records = Records::Archive(&mut archive);
+    let results =
+        [0, 5000].map(|it| fixture.state.history.contains(&fixture.entries[it].mark, &records));
+    assert_eq!(results.map(Result::ok), [Some(None), Some(Some(true))]);
 }

@@ -1,5 +1,5 @@
-//! Checks one copy of the prefix: its bindings and admin actions against the state's audit chain, and
-//! its trees against the keys.
+//! Checks one copy of the prefix: its bindings and admin actions against the state's audit chain, its
+//! trees against the keys, and its blocks of entry hashes against each other.
 //!
 //! Every read of the prefix is compared with the copy's hashes, so the verdict holds for those hashes
 //! whatever happens to the files meanwhile.
@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 use super::trees::TreeCursor;
 use super::{PrefixResult, PrefixTask};
-use crate::state::AuditScan;
+use crate::state::{AuditScan, BlockScan};
 use crate::storage::{ArchiveReader, BlockHashes, StorageError, parse_records_at};
 use crate::work::Snapshot;
 use crate::{KeyEncryptionKey, ReplicaError};
@@ -25,6 +25,7 @@ pub struct PrefixCheck {
     /// The start of the next record.
     offset: u64,
     audit_scan: AuditScan,
+    block_scan: BlockScan,
     trees: TreeCursor,
 }
 
@@ -34,8 +35,8 @@ impl PrefixCheck {
         hashes: BlockHashes,
         substitutes: BTreeMap<u64, Bytes>,
     ) -> Self {
-        let (audit_scan, trees) = Default::default();
-        Self { snapshot, hashes, substitutes, offset: 0, audit_scan, trees }
+        let (audit_scan, block_scan, trees) = Default::default();
+        Self { snapshot, hashes, substitutes, offset: 0, audit_scan, block_scan, trees }
     }
 
     pub fn run_step(
@@ -92,12 +93,17 @@ impl PrefixCheck {
                 if offset < prefix_len && crate::storage::is_placeholder_frame(&records[range]) {
                     return Ok(Some(Err(format!("the record at offset {offset} is lost"))));
                 }
+                if offset < prefix_len {
+                    state.history.extend_block_scan(&mut self.block_scan, offset, &record);
+                }
                 state.extend_audit_chain(&mut self.audit_scan, offset, record);
             }
             self.offset += records.len() as u64;
             return Ok(None);
         }
-        if let Err(cause) = state.verify_audit_chain(&self.audit_scan) {
+        let result = (state.verify_audit_chain(&self.audit_scan))
+            .and_then(|()| state.history.verify_block_scan(&self.block_scan, prefix_len));
+        if let Err(cause) = result {
             return Ok(Some(Err(cause)));
         }
         let view = create_view();

@@ -114,9 +114,9 @@ impl Builder<'_> {
         }
     }
 
-    /// Indexes the one chunk of `chunks`, whose first record is at `start`. The run has all its filters loaded.
-    pub fn build_chunk_run(&self, chunks: Range<u64>, start: u64) -> Result<Run> {
-        let starts = start..start + self.segments.get_chunk_len();
+    /// Indexes the one chunk of `chunks`, whose records start in `starts`. The run has all its filters loaded.
+    pub fn build_chunk_run(&self, chunks: Range<u64>, starts: Range<u64>) -> Result<Run> {
+        let start = starts.start;
         self.checksums.verify_range(starts.clone())?;
         let mut entries = ChunkEntries::scan_records(self.segments, &self.hasher, starts)?;
         let last_range = entries.last_range.clone();

@@ -149,7 +149,7 @@ impl Catalog {
             builder.fill_gap(previous, &next.coverage, options.index.max_run_chunk_count)
         };
         let (runs, detached_runs) = Run::open_all(&self.segments, fill_gap, |run, range| {
-            self.tail_writer.save_run(&*self.segments.file_system, run, range)
+            self.tail_writer.save_run(&self.segments, run, range)
         })?;
         let [runs, detached_runs] =
             [runs, detached_runs].map(|it| Vec::from_iter(it.into_iter().map(Arc::new)));
@@ -419,7 +419,7 @@ impl Catalog {
     }
 
     /// Returns the runs, and then the detached ones.
-    fn list_run_files(&self) -> Vec<Arc<Run>> {
+    pub fn list_run_files(&self) -> Vec<Arc<Run>> {
         let state = self.state.lock();
         state.runs.iter().chain(&state.detached_runs).cloned().collect()
     }
@@ -510,7 +510,10 @@ impl Catalog {
             is_cancelled: &self.is_stopping,
         };
         match task {
-            Task::Build { chunks, start } => self.install_runs(builder.build_runs(chunks, start)?),
+            Task::Build { chunks, start } => {
+                let starts = start..start + self.segments.get_chunk_len();
+                self.install_runs(vec![builder.build_chunk_run(chunks, starts)?])
+            }
             Task::Rebuild(run) => self.install_runs(builder.rebuild_run(&run)?),
             Task::Merge { runs, .. } => self.install_runs(vec![builder.merge_runs(&runs)?]),
             Task::MergePartition(range) => {

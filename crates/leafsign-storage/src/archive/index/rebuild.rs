@@ -13,17 +13,47 @@ use crate::{Result, StorageError, get_final_name};
 /// Below this many times a damaged run's length of free space, its rebuild first frees the file.
 const KEPT_RUN_SPACE_FACTOR: u64 = 4;
 
+/// The number and the first record of a chunk that follows the ones to be built.
+///
+/// A placeholder that replaces the end of a chunk moves that end and all later ones, and so does its repair.
+/// The chunks before a bound make up for that, so the runs after it stay.
+#[derive(Clone, Copy)]
+struct ChunkBound {
+    number: u64,
+    offset: u64,
+}
+
+impl ChunkBound {
+    /// Returns the offsets at which the records of the earlier chunk `number` start. Unless a chunk's end
+    /// has moved, they select the same records as the `chunk_len` bytes from `start`.
+    fn locate_chunk(self, number: u64, start: u64, chunk_len: u64) -> Range<u64> {
+        let end = match self.number - number - 1 {
+            0 => self.offset,
+            later_count => {
+                (start + chunk_len).min(self.offset.saturating_sub(later_count * chunk_len))
+            }
+        };
+        start..end.max(start + 1)
+    }
+}
+
 impl Builder<'_> {
     /// Indexes `chunks`, whose first record is at `start`. The result is one run with all its filters
     /// loaded, unless the disk has no room for a merge.
-    pub fn build_runs(&self, chunks: Range<u64>, mut start: u64) -> Result<Vec<Run>> {
+    fn build_runs(
+        &self,
+        chunks: Range<u64>,
+        mut start: u64,
+        bound: ChunkBound,
+    ) -> Result<Vec<Run>> {
         let (chunk_count, file_system) = (chunks.end - chunks.start, &self.segments.file_system);
         if chunk_count == 1 {
-            return Ok(vec![self.build_chunk_run(chunks, start)?]);
+            let starts = bound.locate_chunk(chunks.start, start, self.segments.get_chunk_len());
+            return Ok(vec![self.build_chunk_run(chunks, starts)?]);
         }
         let (mut parts, part_len) = (Vec::new(), chunk_count.div_ceil(MERGE_FAN_IN));
         for first in chunks.clone().step_by(part_len as usize) {
-            for part in self.build_runs(first..chunks.end.min(first + part_len), start)? {
+            for part in self.build_runs(first..chunks.end.min(first + part_len), start, bound)? {
                 part.filters.write().clear();
                 start = part.get_coverage().range.end;
                 parts.push(part);
@@ -50,7 +80,11 @@ impl Builder<'_> {
             self.verify_records(&mut range.clone())?;
             run.file.free_damaged_bytes()?;
         }
-        self.build_runs(chunks.clone(), range.start)
+        self.build_runs(
+            chunks.clone(),
+            range.start,
+            ChunkBound { number: chunks.end, offset: range.end },
+        )
     }
 
     /// Builds the runs between `previous` and `next`, at a start.
@@ -63,15 +97,19 @@ impl Builder<'_> {
         let (first_number, start) = previous.map_or((0, 0), |it| (it.chunks.end, it.range.end));
         let chunks = first_number..next.chunks.start;
         tracing::warn!(?chunks, "rebuilding a missing or damaged archive index");
-        let result = match self.verify_records(&mut (start..next.range.start)) {
+        let mut unverified = start..next.range.start;
+        let result = match self.verify_records(&mut unverified) {
+            Ok(()) if unverified.start > next.range.start => return Ok(GapFill::Misaligned),
             // A partial archive adopts a source's index instead.
             Err(StorageError::DamagedRecord { .. }) if !self.segments.remote.is_partial() => {
                 return Ok(GapFill::AwaitsRepair);
             }
-            result => result.and_then(|()| self.replace_files(chunks, start, max_chunk_count)),
+            result => result.and_then(|()| {
+                self.replace_files(chunks, start..next.range.start, max_chunk_count)
+            }),
         };
         match result {
-            // A placeholder can have moved a chunk's end.
+            // Placeholders can be longer than the chunks that they replace.
             Ok(runs)
                 if runs
                     .last()
@@ -104,7 +142,7 @@ impl Builder<'_> {
     fn replace_files(
         &self,
         chunks: Range<u64>,
-        mut start: u64,
+        Range { mut start, end }: Range<u64>,
         max_chunk_count: u64,
     ) -> Result<Vec<Run>> {
         let (file_system, mut runs) = (&self.segments.file_system, Vec::new());
@@ -114,8 +152,9 @@ impl Builder<'_> {
                 file_system.remove_file(&name)?;
             }
         }
+        let bound = ChunkBound { number: chunks.end, offset: end };
         for chunks in split_chunks(chunks, max_chunk_count) {
-            for run in self.build_runs(chunks, start)? {
+            for run in self.build_runs(chunks, start, bound)? {
                 run.filters.write().clear();
                 start = run.get_coverage().range.end;
                 runs.push(run);

@@ -66,6 +66,8 @@ pub enum GapFill {
     Filled(Vec<Run>),
     /// A record is damaged. The gap can be filled after its repair.
     AwaitsRepair,
+    /// The next run starts inside a record, where a placeholder did before its repair. A later one can fit.
+    Misaligned,
     /// The later runs are of no use.
     Failed,
 }
@@ -113,6 +115,7 @@ impl Run {
                             attached_count = Some(runs.len());
                             runs.push(run);
                         }
+                        GapFill::Misaligned => {}
                         GapFill::Failed => has_unfilled_gap = true,
                     }
                 }

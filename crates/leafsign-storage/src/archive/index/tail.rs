@@ -2,13 +2,18 @@
 //!
 //! A start indexes those records again. Only a placeholder for a damaged one needs this file.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::terms::{Table, ZONE_LEN, mix_bits};
-use super::{Placeholder, Run};
+use super::terms::{Table, TermHasher, ZONE_LEN, mix_bits};
+use super::{Placeholder, Run, compute_binding_hash};
+use crate::archive::record::{
+    ArchiveRecord, LostRequests, MAX_BINDING_RECORD_LEN, RequestHash, parse_records_at,
+};
+use crate::archive::segments::Segments;
 use crate::document::update_document;
 use crate::{FileSystem, Result, StorageError, read_document};
 
@@ -71,6 +76,35 @@ impl TailIndex {
         Ok(index)
     }
 
+    /// Returns the offsets at which a record is known to start or end, each with its binding's request.
+    pub fn list_requests(&self) -> BTreeMap<u64, Option<RequestHash>> {
+        let starts = self.zone_starts.iter().chain([&self.range.end]);
+        let mut requests = BTreeMap::from_iter(starts.map(|start| (*start, None)));
+        let create_request = |hash| Some(RequestHash { hash_key: self.hash_key, hash });
+        requests.extend(self.bindings.iter().map(|&(start, hash)| (start, create_request(hash))));
+        for Placeholder { range, requests: lost_requests } in &self.placeholders {
+            match *lost_requests {
+                LostRequests::None => _ = requests.insert(range.start, None),
+                LostRequests::First(request) => _ = requests.insert(range.start, Some(request)),
+                LostRequests::Unknown => {
+                    requests.insert(range.start, None);
+                    requests.entry(range.end).or_default();
+                }
+            }
+        }
+        requests
+    }
+
+    /// Returns whether no intact record contradicts this index.
+    pub fn matches_records(&self, segments: &Segments) -> Result<bool> {
+        let bytes = segments.read_zero_filled(self.range.clone())?;
+        let offset = find_contradiction(&self.list_requests(), &bytes, self.range.start);
+        if let Some(offset) = offset {
+            tracing::warn!(offset, "ignoring the tail index: an intact record contradicts it");
+        }
+        Ok(offset.is_none())
+    }
+
     /// Removes the records from `len` on, which must be the end of a record.
     pub fn truncate(&mut self, len: u64) {
         self.range.end = self.range.end.min(len);
@@ -97,12 +131,10 @@ impl TailWriter {
     /// Durably writes the index of `run` for `range`, unless the file covers that. Call it before the
     /// removal of a run that a truncation cuts: the file may be of a later checkpoint, and start after
     /// `range`, and no rebuild passes a damaged record.
-    pub fn save_run(
-        &self,
-        file_system: &dyn FileSystem,
-        run: &Run,
-        range: Range<u64>,
-    ) -> Result<()> {
+    ///
+    /// It writes nothing if an intact record contradicts `run`. That record may be damaged when the file is used.
+    pub fn save_run(&self, segments: &Segments, run: &Run, range: Range<u64>) -> Result<()> {
+        let file_system = &*segments.file_system;
         let covers_range =
             |tail: TailIndex| tail.range.start <= range.start && range.end <= tail.range.end;
         if TailIndex::read(file_system).is_ok_and(|tail| tail.is_some_and(covers_range)) {
@@ -110,6 +142,9 @@ impl TailWriter {
         }
         let mut tail = TailIndex::from_run(run, range.clone())?;
         tail.truncate(range.end);
+        if !tail.matches_records(segments)? {
+            return Ok(());
+        }
         self.set_pending(tail);
         self.write_pending(file_system)
     }
@@ -119,4 +154,37 @@ impl TailWriter {
         *self.pending.lock() = None;
         file_system.remove_file(FILE_NAME)
     }
+}
+
+/// Returns the offset of the first valid record in `bytes`, read at `base_offset`, that has one of
+/// `starts` inside it, or another request than `starts` lists. Placeholders contradict nothing.
+fn find_contradiction(
+    starts: &BTreeMap<u64, Option<RequestHash>>,
+    bytes: &[u8],
+    base_offset: u64,
+) -> Option<u64> {
+    let (mut offset, mut max_len) = (base_offset, usize::MAX);
+    while let rest @ [_, ..] = &bytes[(offset - base_offset) as usize..] {
+        let rest = &rest[..rest.len().min(max_len)];
+        let Some(Ok((range, record))) = parse_records_at(rest, offset).next() else {
+            // The limit bounds the bytes that are checksummed for each damaged byte.
+            (offset, max_len) = (offset + 1, MAX_BINDING_RECORD_LEN);
+            continue;
+        };
+        let end = offset + range.end as u64;
+        let has_inner_start = starts.range(offset + 1..end).next().is_some();
+        let is_consistent = match (record, starts.get(&offset).copied().flatten()) {
+            (ArchiveRecord::Placeholder(_), _) => true,
+            _ if has_inner_start => false,
+            (ArchiveRecord::Blob { .. }, request) => request.is_none(),
+            (ArchiveRecord::Binding(binding), request) => request.is_some_and(|request| {
+                compute_binding_hash(&TermHasher::new(&request.hash_key), &binding) == request.hash
+            }),
+        };
+        if !is_consistent {
+            return Some(offset);
+        }
+        (offset, max_len) = (end, usize::MAX);
+    }
+    None
 }

@@ -333,3 +333,22 @@ fn keeps_an_intact_blob_between_two_unreadable_sectors() {
     insert_placeholders(&archive);
     assert_eq!(archive.read_blob(offsets[1]).unwrap(), [2; 4000]);
 }
+
+/// The run ends beyond the archive, so its last record does not reveal that it is of another history.
+#[test]
+fn saves_no_tail_index_from_a_cut_run_that_a_record_contradicts() {
+    let (disk, other_disk) = (MemoryFileSystem::new(), MemoryFileSystem::new());
+    let [mut archive, mut other] = [&disk, &other_disk].map(|it| open_archive(it, 0).unwrap());
+    let offset = fill_archive(&mut archive, 1..3);
+    let len = fill_archive(&mut archive, 3..4);
+    [1..3, 4..20].into_iter().for_each(|numbers| _ = fill_archive(&mut other, numbers));
+    let name = &list_files(&other_disk, RUN_PREFIX)[0];
+    replace_file(&disk, name, &read_file(&other_disk, name));
+    disk.remove_file(TAIL_FILE).unwrap();
+    drop(open_archive(&disk, len).unwrap());
+
+    assert!(disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + offset + 20)));
+    let archive = open_archive(&disk, len).unwrap();
+    archive.create_reader().insert_placeholders(offset).unwrap();
+    assert!(is_corrupt(find_number(&archive, 3)));
+}

@@ -1,5 +1,7 @@
 //! Records without anchors, once their blocks have hashes.
 
+mod neighbours;
+
 use std::ops::Range;
 
 use super::damage::scrub_once;
@@ -414,35 +416,6 @@ fn loses_only_the_changed_record_of_a_block_that_no_peer_has() {
             replica.assert_intact();
         }
     }
-}
-
-/// A run proves only bindings, and an admin action is a blob.
-#[test]
-#[should_panic(expected = "known issue: one damaged record loses the blob beside it")]
-fn known_issue_keeps_the_blob_beside_a_record_that_no_peer_has() {
-    let (disk, options) = (MemoryFileSystem::new(), create_options());
-    let mut archive = Archive::open(share_disk(&disk), &options, 0).unwrap();
-    let binding_offset = fill_archive(&mut archive, 399..400);
-    // Each record near the end of the prefix has a hash of its own.
-    let prefix_len = fill_archive(&mut archive, 400..1400);
-    archive.set_history_hash(Some([1; 4]));
-    fill_archive(&mut archive, 1400..1420);
-    let mut replica = Replica { disk, options, archive, check: IndexCheck::default() };
-    let reader = replica.archive.create_reader();
-    let layout = reader.get_block_layout(prefix_len);
-    let bytes = reader.read_block_copy(layout, 0).unwrap();
-    let hashes =
-        layout.split_blocks(0, &bytes).flat_map(|(index, it)| compute_block_hash(index, it));
-    let hashes = BlockHashes::from_bytes(layout, hashes.collect()).unwrap();
-    replica.archive.install_hashes(hashes, false).unwrap();
-    assert_eq!(replica.check_index(), IndexCheckStep::Finished);
-    reader.save_installed_hashes().unwrap();
-
-    replica.write_bytes(20, &[0xff]);
-    replica.overlay_damage();
-    assert!(reader.is_placeholder(0) && !reader.is_placeholder(binding_offset));
-    let is_lost = reader.is_lost(binding_offset + RECORD_LEN);
-    assert!(!is_lost, "known issue: one damaged record loses the blob beside it");
 }
 
 #[test]

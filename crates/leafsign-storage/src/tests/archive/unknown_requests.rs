@@ -129,13 +129,18 @@ fn keeps_later_run(range: Range<u64>, is_index_open: bool) -> bool {
     let open_source = is_index_open.then(|| open_archive(&disk, len).unwrap());
     let file = disk.open_file(&names[0]).unwrap().unwrap();
     file.write_at(0, &vec![0; file.get_len().unwrap() as usize]).unwrap();
-    damage_range(&disk, range);
+    damage_range(&disk, range.clone());
     // A write through this handle shows in the directory only while the file has not been replaced.
     let later_file = disk.open_file(&names[1]).unwrap().unwrap();
     let later_len = later_file.get_len().unwrap();
     let mut archive = open_source.unwrap_or_else(|| open_archive(&disk, len).unwrap());
     (0..2).for_each(|_| insert_unknown_placeholders(&mut archive));
-    assert_eq!(list_hidden_numbers(&archive).first(), Some(&0));
+    let is_hidden = |number| matches!(find_number(&archive, number), Ok(None));
+    assert!(archive.list_unknown_ranges()[0].contains(&range.start));
+    match range.start < 50 {
+        true => assert_eq!(list_hidden_numbers(&archive).first(), Some(&0)),
+        false => assert!((0..BINDING_COUNT).any(is_hidden)),
+    }
     repair_all(&archive, &peer);
     check_bindings(&archive, BINDING_COUNT, 1);
     later_file.write_at(later_len, &[0]).unwrap();
@@ -148,9 +153,72 @@ fn placeholder_with_unknown_requests_keeps_the_later_runs() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the later runs are discarded")]
-fn known_issue_keeps_the_later_runs_if_lost_records_cross_the_end_of_a_chunk() {
-    assert!(keeps_later_run(20..2000, false), "known issue: the later runs are discarded");
+fn keeps_the_later_runs_if_lost_records_cross_the_end_of_a_chunk() {
+    for end in (600..2000).step_by(97) {
+        assert!(keeps_later_run(20..end, false) && keeps_later_run(20..end, true), "{end}");
+    }
+}
+
+/// Returns the offset of the first record of the second run.
+fn find_second_run_start() -> u64 {
+    let (disk, len) = create_filled_disk(BINDING_COUNT);
+    let chunk_count = list_files(&disk, RUN_PREFIX)[0].rsplit('-').next().unwrap().parse().unwrap();
+    let records = read_stream(&open_archive(&disk, len).unwrap().create_reader());
+    let mut ends = parse_records_at(&records, 0).map(|item| item.unwrap().0.end as u64);
+    (0..chunk_count)
+        .fold(0, |start, _: u64| ends.find(|end| *end >= start + SEGMENT_LEN / 4).unwrap())
+}
+
+#[test]
+fn keeps_the_later_run_if_lost_records_cross_its_start() {
+    let start = find_second_run_start();
+    assert!(keeps_later_run(start - 100..start + 100, false));
+    assert!(keeps_later_run(start - 100..start + 100, true));
+}
+
+/// The later runs follow the placeholder's chunks, and the repair moves the ends of those back.
+#[test]
+fn keeps_the_runs_that_were_built_after_a_placeholder_when_it_is_repaired() {
+    let (disk, len) = create_filled_disk(BINDING_COUNT);
+    let peer = open_archive(&disk.deep_copy(), len).unwrap().create_reader();
+    damage_range(&disk, 20..800);
+    remove_indexes(&disk);
+    let mut archive = open_archive(&disk, len).unwrap();
+    insert_unknown_placeholders(&mut archive);
+    let name = &list_files(&disk, RUN_PREFIX)[1];
+    let expected = read_file(&disk, name);
+    repair_all(&archive, &peer);
+    check_bindings(&archive, BINDING_COUNT, 1);
+    assert!(read_file(&disk, name) == expected);
+
+    // The rebuild of a damaged run ends where that run did.
+    assert!(disk.flip_bit(&list_files(&disk, RUN_PREFIX)[0], 8 * 100));
+    scrub_once(&archive.create_reader());
+    archive.flush().unwrap();
+    check_bindings(&archive, BINDING_COUNT, 1);
+    check_bindings(&open_archive(&disk, len).unwrap(), BINDING_COUNT, 1);
+    assert!(read_file(&disk, name) == expected);
+}
+
+/// The second run starts at the cut between two placeholders.
+#[test]
+fn keeps_the_runs_after_one_that_starts_inside_a_repaired_record() {
+    let disk = MemoryFileSystem::new();
+    let options = StorageOptions { archive_segment_len: 4 << 20, ..create_options() };
+    let open = |disk, len| Archive::open(share_disk(disk), &options, len).unwrap();
+    let len = fill_archive(&mut open(&disk, 0), 0..42_000);
+    let peer_disk = disk.deep_copy();
+    remove_indexes(&disk);
+    let file = disk.open_file(FIRST_SEGMENT).unwrap().unwrap();
+    file.write_at(SEGMENT_HEADER_LEN + 1000, &vec![0; 1_200_000]).unwrap();
+    let (mut archive, peer) = (open(&disk, len), open(&peer_disk, len));
+    assert!(archive.create_reader().insert_unknown_placeholders(1000).unwrap());
+    archive.flush().unwrap();
+    let name = &list_files(&disk, RUN_PREFIX)[2];
+    let expected = read_file(&disk, name);
+    merge_from(&archive, &peer);
+    check_bindings(&archive, 42_000, 7);
+    assert!(read_file(&disk, name) == expected);
 }
 
 #[test]
@@ -167,8 +235,15 @@ fn repairs_a_record_across_the_cut_between_two_placeholders() {
     assert!(archive.create_reader().insert_unknown_placeholders(1000).unwrap());
     archive.flush().unwrap();
     assert_eq!(archive.list_unknown_ranges().len(), 2);
-    merge_from(&archive, &peer);
-    assert!(read_stream(&archive.create_reader()) == read_stream(&peer.create_reader()));
+    let (reader, peer) = (archive.create_reader(), peer.create_reader());
+    let offset = reader.list_damage().unwrap().pop_first().unwrap();
+    let records = peer.read_raw(offset, len, 100_000).unwrap();
+    reader.repair(offset, &records).unwrap();
+    // The rest is listed before the index is loaded again, and one reply covers both placeholders.
+    let offset = offset + records.len() as u64;
+    assert!(reader.list_damage().unwrap().contains(&offset));
+    reader.repair(offset, &peer.read_copy(offset..len).unwrap()).unwrap();
+    assert!(read_stream(&reader) == read_stream(&peer));
     check_bindings(&archive, 20_000, 7);
 }
 

@@ -8,7 +8,6 @@ use leafsign_protocol::operator::{OperatorReply, OperatorReplyFrame};
 
 use super::{Digest, PrefixEvent, PrefixRequest, PrefixVerification, PrefixView, RETRY_INTERVAL};
 use crate::storage::BlockHashes;
-use crate::timing::STEP_TIMEOUT;
 
 /// Bytes of hashes in one reply.
 const MAX_REPLY_LEN: usize = 1 << 20;
@@ -21,13 +20,6 @@ pub(super) enum Download {
     Complete(BlockHashes),
 }
 
-#[derive(Clone, Copy, Debug)]
-pub(super) struct PendingRequest {
-    sequence: u64,
-    request: PrefixRequest,
-    pub deadline: Duration,
-}
-
 impl PrefixVerification {
     /// Returns the reply to a peer's [`PrefixRequest::Hashes`].
     pub fn read_hashes(&self, digest: &Digest, position: u64) -> Option<Bytes> {
@@ -37,18 +29,24 @@ impl PrefixVerification {
     }
 
     pub fn awaits_reply(&self, frame: &OperatorReplyFrame) -> bool {
-        self.request.is_some_and(|pending| pending.sequence == frame.sequence)
+        self.timeout.is_unanswered(frame.sequence)
     }
 
     pub fn handle_reply(&mut self, now: Duration, frame: OperatorReplyFrame) {
-        let Some(PendingRequest { request, .. }) = self.request.take() else { return };
+        let Some(request) = self.timeout.record_reply(now, frame.sequence) else { return };
+        let is_awaited = self.awaited_request.take_if(|it| it.0 == frame.sequence).is_some();
         let Ok(OperatorReply::Chunk(bytes)) = frame.result else {
             self.next_request_at = now + RETRY_INTERVAL;
             return;
         };
         match request {
             PrefixRequest::Hashes { digest, position } => self.add_hashes(digest, position, &bytes),
-            PrefixRequest::Blocks { offset } => self.add_substitutes(now, offset, &bytes),
+            PrefixRequest::Blocks { offset } => {
+                self.add_substitutes(now, offset, &bytes, is_awaited)
+            }
+            PrefixRequest::ProvenRecords { .. } => {
+                unreachable!("only the scrub sends this request")
+            }
         }
     }
 
@@ -112,7 +110,7 @@ impl PrefixVerification {
         request: PrefixRequest,
         is_source: impl Fn(&Self, &Digest) -> bool,
     ) -> Option<PrefixEvent> {
-        if self.request.is_some() || now < self.next_request_at {
+        if self.awaited_request.is_some() || now < self.next_request_at {
             return None;
         }
         let sources =
@@ -121,7 +119,8 @@ impl PrefixVerification {
         let sequence = self.next_sequence;
         let peer = sources[sequence.checked_rem(sources.len() as u64)? as usize];
         self.next_sequence = sequence.wrapping_add(1);
-        self.request = Some(PendingRequest { sequence, request, deadline: now + STEP_TIMEOUT });
+        self.awaited_request = Some((sequence, now));
+        self.timeout.record_request(now, sequence, request);
         Some(PrefixEvent::Request { peer, sequence, request })
     }
 
@@ -129,7 +128,12 @@ impl PrefixVerification {
     fn add_hashes(&mut self, digest: Digest, position: u64, received: &[u8]) {
         let mut bytes = match self.downloads.remove(&digest) {
             Some(Download::Partial(bytes)) => bytes,
-            _ => Vec::new(),
+            // This is the late reply to a request that was repeated.
+            Some(complete) => {
+                self.downloads.insert(digest, complete);
+                return;
+            }
+            None => Vec::new(),
         };
         if bytes.len() as u64 == position {
             bytes.extend(received);
@@ -143,7 +147,8 @@ impl PrefixVerification {
         self.downloads.extend(download.map(|download| (digest, download)));
     }
 
-    fn add_substitutes(&mut self, now: Duration, offset: u64, blocks: &[u8]) {
+    /// A late reply can be for an earlier candidate, so only one that `is_awaited` can fail the present one.
+    fn add_substitutes(&mut self, now: Duration, offset: u64, blocks: &[u8], is_awaited: bool) {
         let Some(candidate) = self.find_hashes(&self.substitutes.0).cloned() else { return };
         let missing_indexes = self.list_missing_blocks(&candidate);
         let first_index = self.layout.locate_blocks(offset..offset + 1).start;
@@ -154,7 +159,9 @@ impl PrefixVerification {
                 self.substitutes.1.insert(index, Bytes::copy_from_slice(block));
             }
         }
-        if missing_indexes.contains(&first_index) && !self.substitutes.1.contains_key(&first_index)
+        if is_awaited
+            && missing_indexes.contains(&first_index)
+            && !self.substitutes.1.contains_key(&first_index)
         {
             let cause = format!("a peer no longer has its block at offset {offset}");
             self.record_verdict(now, candidate.get_digest(), Err(cause));

@@ -24,7 +24,8 @@ use leafsign_protocol::operator::ArchiveVerification;
 use serde::{Deserialize, Serialize};
 
 use self::agreement::Candidate;
-use self::downloads::{Download, PendingRequest};
+use self::downloads::Download;
+use super::reply_timeout::ReplyTimeout;
 use crate::state::{PrefixAnchor, PrefixAnchoring};
 use crate::storage::{BlockHashes, BlockLayout, IndexCheck, InstalledHashes};
 use crate::work::{PrefixResult, PrefixSummary, PrefixTask};
@@ -50,6 +51,9 @@ pub enum PrefixRequest {
     Hashes { digest: Digest, position: u64 },
     /// The unverified blocks from the one that contains `offset`.
     Blocks { offset: u64 },
+    /// The records from `offset` that the peer can prove under the hashes with `digest`, also in a block
+    /// that lacks its hash. It answers with `OperatorReply::Archive`. Since cluster version 6.
+    ProvenRecords { digest: Digest, offset: u64 },
 }
 
 /// What the replica knows of the cluster.
@@ -97,7 +101,9 @@ pub struct PrefixVerification {
     /// A record that stops the index's check, and that no peer has.
     lost_offset: Option<u64>,
     is_task_running: bool,
-    request: Option<PendingRequest>,
+    /// The sequence number and the time of the latest request, until its reply or its timeout.
+    awaited_request: Option<(u64, Duration)>,
+    timeout: ReplyTimeout<PrefixRequest>,
     next_sequence: u64,
     next_request_at: Duration,
     next_proposal_at: Duration,
@@ -148,7 +154,8 @@ impl PrefixVerification {
             other_task: None,
             lost_offset: None,
             is_task_running: false,
-            request: None,
+            awaited_request: None,
+            timeout: ReplyTimeout::default(),
             next_sequence: entropy,
             next_request_at: now,
             next_proposal_at: now,
@@ -215,7 +222,7 @@ impl PrefixVerification {
     }
 
     pub fn poll(&mut self, now: Duration, view: &PrefixView) -> Vec<PrefixEvent> {
-        self.request.take_if(|pending| now >= pending.deadline);
+        self.awaited_request.take_if(|(_, sent_at)| now >= *sent_at + self.timeout.get_timeout());
         let (mut events, mut need) = (Vec::new(), None);
         if self.is_anchor_installed(view.anchor) {
             self.discard_copies();

@@ -125,6 +125,7 @@ impl Model {
                         PrefixRequest::Blocks { offset } => {
                             Some(peer.blocks[offset as usize..].to_vec().into())
                         }
+                        PrefixRequest::ProvenRecords { .. } => panic!("only the scrub sends this"),
                     };
                     let frame = OperatorReplyFrame {
                         sequence,
@@ -315,5 +316,31 @@ fn lost_hashes_are_combined_again_or_need_an_acceptance() {
         if !is_combinable {
             model.accept_prefix();
         }
+    }
+}
+
+#[test]
+fn fetches_hashes_whose_replies_all_arrive_after_the_timeout() {
+    let (own, logged) = (compute_hashes(&[1, 0, 0, 0]), compute_hashes(&INTACT));
+    let anchor = Some(PrefixAnchor { digest: logged.get_digest(), is_accepted: false });
+    let summary = PrefixSummary { layout: get_layout(), anchor, installed: None };
+    let mut component = PrefixVerification::new(Duration::ZERO, 0, &summary);
+    component.handle_result(Duration::ZERO, PrefixResult::Hashed(own), None);
+    let report = PrefixReport { digest: logged.get_digest(), is_verified: true };
+    let peers = vec![(Slot(1), Some(report))];
+    let view = PrefixView { anchor, can_agree: true, peers, replica_count: 3 };
+    let events = (0..30).flat_map(|second| component.poll(Duration::from_secs(second), &view));
+    let sequences = Vec::from_iter(events.filter_map(|event| match event {
+        PrefixEvent::Request { sequence, .. } => Some(sequence),
+        _ => None,
+    }));
+    assert!(sequences.len() > 2, "{sequences:?}");
+    // The second reply repeats the first.
+    for &sequence in &sequences[..2] {
+        let result = Ok(OperatorReply::Chunk(logged.as_bytes().clone()));
+        let frame = OperatorReplyFrame { sequence, result };
+        assert!(component.awaits_reply(&frame));
+        component.handle_reply(Duration::from_secs(30), frame);
+        assert_eq!(component.find_hashes(&logged.get_digest()), Some(&logged));
     }
 }
