@@ -45,7 +45,7 @@ A list takes about 5 bytes per record of the prefix. The scrub reads the prefix 
 ## What remains
 
 - A block that was damaged before its segment was listed has only the earlier proofs. Nothing can supply better ones afterwards.
-- Another history's block of entry hashes on most replicas is still anchored. No chain covers those hashes, and the entries are gone. A true mark beside a foreign block looks like a foreign mark beside a true block, which is the evidence of a rollback. Ignoring every mismatch in the prefix would end that detection, so it was rejected.
+- Another history's block of entry hashes on most replicas is still anchored. No chain covers those hashes, and the entries are gone. A true mark beside a foreign block looks like a foreign mark beside a true block, which is the evidence of a rollback. Ignoring every mismatch in the prefix would end that detection, so it was rejected. `known_issue_denies_no_own_mark_with_the_entry_hashes_of_another_history` shows the case.
 
 ## Tests
 

@@ -104,16 +104,18 @@ fn repairs_a_block_of_trees_that_another_blob_has_overwritten() {
     assert_repairs_blob(&fixture.archive, blob, &[true], read_tree);
 }
 
-/// No repair replaces a block that has its hash, so an error would leave the mark's node waiting for ever.
-#[test]
-fn gives_no_verdict_on_a_mark_in_a_repeated_block_that_was_accepted() {
+/// Returns the verdicts on a mark in each of two blocks of entry hashes, after `create_block` has replaced
+/// the first block, and the prefix was hashed in that state. `create_block` gets the second block.
+fn check_marks_in_hashed_prefix(create_block: fn(&[u8]) -> Vec<u8>) -> [Option<bool>; 2] {
     let mut fixture = Fixture::new("h5w8", 1);
     (0..9000).for_each(|_| _ = fixture.append_payload(&[]));
     let (mut records, blocks) =
         (read_records(&fixture.archive), list_blobs(&fixture.archive, BlobKind::EntryHashes));
-    let [target, source] = [0, 1].map(|index| blocks[index].0 as usize);
-    records.copy_within(source..source + (source - target), target);
-    let mut archive = open_archive(&Arc::new(MemoryFileSystem::new()), 0);
+    let [mut source, mut archive] = [(); 2].map(|()| open_archive(&Arc::default(), 0));
+    source.append_blob(BlobKind::EntryHashes as u8, &create_block(&blocks[1].1)).unwrap();
+    source.flush().unwrap();
+    records[blocks[0].0 as usize..][..source.len() as usize]
+        .copy_from_slice(&read_records(&source));
     archive.append_raw(&records).unwrap();
     let layout = archive.create_reader().get_block_layout(archive.len());
     let hashes =
@@ -123,7 +125,19 @@ fn gives_no_verdict_on_a_mark_in_a_repeated_block_that_was_accepted() {
         .unwrap();
     archive.finish_index_check(&mut IndexCheck::default()).unwrap();
     let records = Records::Archive(&mut archive);
-    let results =
-        [0, 5000].map(|it| fixture.state.history.contains(&fixture.entries[it].mark, &records));
-    assert_eq!(results.map(Result::ok), [Some(None), Some(Some(true))]);
+    [0, 5000].map(|it| fixture.state.history.contains(&fixture.entries[it].mark, &records).unwrap())
+}
+
+/// No repair replaces a block that has its hash, so an error would leave the mark's node waiting for ever.
+#[test]
+fn gives_no_verdict_on_a_mark_in_a_repeated_block_that_was_accepted() {
+    assert_eq!(check_marks_in_hashed_prefix(<[u8]>::to_vec), [None, Some(true)]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: another history's hashes deny a mark of this one")]
+fn known_issue_denies_no_own_mark_with_the_entry_hashes_of_another_history() {
+    let [first, second] = check_marks_in_hashed_prefix(|block| vec![7; block.len()]);
+    assert_eq!(second, Some(true));
+    assert_ne!(first, Some(false), "known issue: another history's hashes deny a mark of this one");
 }

@@ -97,31 +97,24 @@ impl Builder<'_> {
         let (first_number, start) = previous.map_or((0, 0), |it| (it.chunks.end, it.range.end));
         let chunks = first_number..next.chunks.start;
         tracing::warn!(?chunks, "rebuilding a missing or damaged archive index");
-        let mut unverified = start..next.range.start;
+        let (mut unverified, end) = (start..next.range.start, next.range.start);
         let result = match self.verify_records(&mut unverified) {
-            Ok(()) if unverified.start > next.range.start => return Ok(GapFill::Misaligned),
-            // A partial archive adopts a source's index instead.
-            Err(StorageError::DamagedRecord { .. }) if !self.segments.remote.is_partial() => {
-                return Ok(GapFill::AwaitsRepair);
-            }
-            result => result.and_then(|()| {
-                self.replace_files(chunks, start..next.range.start, max_chunk_count)
-            }),
+            Ok(()) if unverified.start > end => return Ok(GapFill::Misaligned),
+            result => result.and_then(|()| self.replace_files(chunks, start..end, max_chunk_count)),
         };
+        // A concurrent repair can have changed the records since their verification.
         match result {
-            // Placeholders can be longer than the chunks that they replace.
-            Ok(runs)
-                if runs
-                    .last()
-                    .is_some_and(|it| it.get_coverage().range.end == next.range.start) =>
-            {
+            Ok(runs) if runs.last().is_some_and(|it| it.get_coverage().range.end == end) => {
                 Ok(GapFill::Filled(runs))
             }
+            Ok(_) => Ok(GapFill::Misaligned),
+            // A partial archive adopts a source's index instead.
+            Err(StorageError::DamagedRecord { .. }) if !self.segments.remote.is_partial() => {
+                Ok(GapFill::AwaitsRepair)
+            }
             Err(error @ StorageError::Io { .. }) => Err(error),
-            result => {
-                let cause =
-                    result.err().map_or("the chunks have moved".into(), |it| it.to_string());
-                tracing::warn!(cause, "discarding the later indexes");
+            Err(error) => {
+                tracing::warn!(cause = %error, "discarding the later indexes");
                 Ok(GapFill::Failed)
             }
         }

@@ -200,13 +200,13 @@ fn keeps_the_runs_that_were_built_after_a_placeholder_when_it_is_repaired() {
     assert!(read_file(&disk, name) == expected);
 }
 
-/// The second run starts at the cut between two placeholders.
-#[test]
-fn keeps_the_runs_after_one_that_starts_inside_a_repaired_record() {
+/// Returns the disk of an archive of `count` bindings with two adjacent placeholders, that archive, and an
+/// intact peer. The first placeholder fills a chunk.
+fn create_long_loss(count: u64) -> (MemoryFileSystem, Archive, Archive) {
     let disk = MemoryFileSystem::new();
     let options = StorageOptions { archive_segment_len: 4 << 20, ..create_options() };
     let open = |disk, len| Archive::open(share_disk(disk), &options, len).unwrap();
-    let len = fill_archive(&mut open(&disk, 0), 0..42_000);
+    let len = fill_archive(&mut open(&disk, 0), 0..count);
     let peer_disk = disk.deep_copy();
     remove_indexes(&disk);
     let file = disk.open_file(FIRST_SEGMENT).unwrap().unwrap();
@@ -214,6 +214,14 @@ fn keeps_the_runs_after_one_that_starts_inside_a_repaired_record() {
     let (mut archive, peer) = (open(&disk, len), open(&peer_disk, len));
     assert!(archive.create_reader().insert_unknown_placeholders(1000).unwrap());
     archive.flush().unwrap();
+    assert_eq!(archive.list_unknown_ranges().len(), 2);
+    (disk, archive, peer)
+}
+
+/// The second run starts at the cut between two placeholders.
+#[test]
+fn keeps_the_runs_after_one_that_starts_inside_a_repaired_record() {
+    let (disk, archive, peer) = create_long_loss(42_000);
     let name = &list_files(&disk, RUN_PREFIX)[2];
     let expected = read_file(&disk, name);
     merge_from(&archive, &peer);
@@ -223,18 +231,8 @@ fn keeps_the_runs_after_one_that_starts_inside_a_repaired_record() {
 
 #[test]
 fn repairs_a_record_across_the_cut_between_two_placeholders() {
-    let disk = MemoryFileSystem::new();
-    let options = StorageOptions { archive_segment_len: 4 << 20, ..create_options() };
-    let open = |disk, len| Archive::open(share_disk(disk), &options, len).unwrap();
-    let len = fill_archive(&mut open(&disk, 0), 0..20_000);
-    let peer_disk = disk.deep_copy();
-    remove_indexes(&disk);
-    let file = disk.open_file(FIRST_SEGMENT).unwrap().unwrap();
-    file.write_at(SEGMENT_HEADER_LEN + 1000, &vec![0; 1_200_000]).unwrap();
-    let (mut archive, peer) = (open(&disk, len), open(&peer_disk, len));
-    assert!(archive.create_reader().insert_unknown_placeholders(1000).unwrap());
-    archive.flush().unwrap();
-    assert_eq!(archive.list_unknown_ranges().len(), 2);
+    let (_, archive, peer) = create_long_loss(20_000);
+    let len = archive.len();
     let (reader, peer) = (archive.create_reader(), peer.create_reader());
     let offset = reader.list_damage().unwrap().pop_first().unwrap();
     let records = peer.read_raw(offset, len, 100_000).unwrap();

@@ -391,25 +391,42 @@ fn completes_a_partial_copy_from_before_a_restore_only_with_the_operator_s_assum
     assert_eq!(report.violation, None);
 }
 
+/// Makes a replica lag beyond the retained log, and returns whether it still copies when it first votes.
+fn votes_during_its_catch_up(world: &mut World) -> Outcome<bool> {
+    keep_signing(world, 2000)?;
+    // The first handover for latency is due about now.
+    assert!(world.run_until(TIMEOUT_MS, |world| world.find_leader().is_some())?);
+    let slot = rank_slots(world)[2];
+    kill(world, vec![NodeId::Replica(slot)], FAULT_DURATION_MS);
+    sign_old_requests(world)?;
+    world.end_faults();
+    let is_copying =
+        |world: &World| find_status(world, slot).is_some_and(|it| it.catch_up.0.is_some());
+    assert!(world.run_until(TIMEOUT_MS, is_copying)?, "the log has sufficed");
+    let is_voter = |world: &World| {
+        find_status(world, slot).is_some_and(|it| it.voting_replicas.contains(&slot))
+    };
+    assert!(world.run_until(TIMEOUT_MS, is_voter)?);
+    Ok(is_copying(world))
+}
+
 /// The history's rate limits only a partial copy, which would need over a minute.
 #[test]
 fn lagging_replica_copies_all_that_it_lacks_before_it_votes() {
     assert_passes(&create_partial_settings(), |world| {
-        keep_signing(world, 2000)?;
-        // The first handover for latency is due about now.
-        assert!(world.run_until(TIMEOUT_MS, |world| world.find_leader().is_some())?);
-        let slot = rank_slots(world)[2];
-        kill(world, vec![NodeId::Replica(slot)], FAULT_DURATION_MS);
-        sign_old_requests(world)?;
-        world.end_faults();
-        let is_copying =
-            |world: &World| find_status(world, slot).is_some_and(|it| it.catch_up.0.is_some());
-        assert!(world.run_until(TIMEOUT_MS, is_copying)?, "the log has sufficed");
-        let is_voter = |world: &World| {
-            find_status(world, slot).is_some_and(|it| it.voting_replicas.contains(&slot))
-        };
-        assert!(world.run_until(TIMEOUT_MS, is_voter)?);
-        assert!(!is_copying(world), "{slot} votes as a partial copy");
+        assert!(!votes_during_its_catch_up(world)?, "it votes as a partial copy");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lagging replica copies before it votes")]
+fn known_issue_lagging_replica_votes_as_a_partial_copy() {
+    assert_passes(&create_partial_settings(), |world| {
+        assert!(
+            votes_during_its_catch_up(world)?,
+            "known issue: a lagging replica copies before it votes"
+        );
         Ok(())
     });
 }

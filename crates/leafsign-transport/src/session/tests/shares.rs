@@ -40,6 +40,18 @@ fn bulk_progresses_between_busy_hosts() {
     assert_at_most(log_delay, 80 * MS);
 }
 
+/// Without a transfer, that delay is 90 ms.
+#[test]
+#[should_panic(expected = "known issue: bulk delays the log between stalling hosts")]
+fn known_issue_bulk_does_not_delay_the_log_between_hosts_with_long_stalls() {
+    let conditions = Conditions { max_stall: 100 * MS, loss: 0.001, ..Conditions::new(80) };
+    let (_, _, log_delay) = run_beside_tcp_flows(conditions, 0);
+    assert!(
+        log_delay <= 150 * MS,
+        "known issue: bulk delays the log between stalling hosts: {log_delay:?}"
+    );
+}
+
 /// A leader has two such links to a region with two replicas.
 #[test]
 fn bulk_yields_to_the_log_of_another_link_and_builds_no_queue_with_its_bulk() {
