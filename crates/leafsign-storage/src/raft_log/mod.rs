@@ -67,6 +67,11 @@ impl RaftLog {
         Ok(log)
     }
 
+    /// Returns the records of a log that nothing has purged, from a directory that may be read-only.
+    pub fn read_unpurged_records(file_system: &dyn FileSystem) -> Result<Vec<Vec<u8>>> {
+        recovery::read_whole_log(file_system)
+    }
+
     /// Returns whether a log was ever opened in this directory.
     pub fn exists(file_system: &dyn FileSystem) -> Result<bool> {
         Ok(Manifest::read(file_system)?.is_some())

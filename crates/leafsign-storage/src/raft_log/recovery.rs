@@ -94,6 +94,20 @@ pub fn recover_log(
     Ok((manifest, segments, commit_count))
 }
 
+/// Returns the payloads of all intact records from index 0 on, and changes no file. Fails if a synced one is lost.
+pub fn read_whole_log(file_system: &dyn FileSystem) -> Result<Vec<Vec<u8>>> {
+    let Some(manifest) = Manifest::read(file_system)? else { return Ok(Vec::new()) };
+    let mut files = Vec::new();
+    for name in file_system.list_files()? {
+        if parse_name(&name).is_some_and(|(salt, _)| salt == manifest.salt) {
+            files.extend(file_system.open_file(&name)?);
+        }
+    }
+    let (payloads, _) = read_records(&files, manifest.salt, 0)?;
+    let synced_index = read_watermark(file_system, manifest.salt)?.max(manifest.commit_count);
+    check_end(manifest.salt, payloads.len() as u64, synced_index).map(|()| payloads)
+}
+
 /// Returns the bytes of `file` with zeros for its unreadable blocks, and whether it has none.
 fn read_segment(file: &dyn File) -> Result<(Vec<u8>, bool)> {
     let mut bytes = vec![0; file.get_len()? as usize];

@@ -43,8 +43,14 @@ impl Archive {
         );
         self.index.get_mut().stop_workers();
         let segment_count = start / segments.segment_len;
-        let manifest =
-            Manifest { mark, segment_count, index: None, backup, has_replaced_files: false };
+        let manifest = Manifest {
+            mark,
+            segment_count,
+            index: None,
+            backup,
+            has_replaced_files: false,
+            completion_gaps: Default::default(),
+        };
         segments.remote.write_manifest(&manifest)?;
         *segments.remote.state.lock() = Some(State::new(manifest));
         segments.write_at(start, last_segment)?;

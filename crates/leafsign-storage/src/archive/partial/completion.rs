@@ -25,18 +25,22 @@ const SEARCH_LEN: u64 = 2 * MAX_COPY_LEN as u64;
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub struct Completion {
     pub supplied_len: u64,
-    /// Neither a source nor an unfinished segment has valid records in these.
+    /// Neither a source nor an unfinished segment has valid records in these. They include the placeholders
+    /// that an interrupted completion has written.
     pub missing_len: u64,
 }
 
 impl RecordSource {
-    /// Extends `len` over the valid, anchored records that follow it.
+    /// Extends `len` over the valid, anchored records that follow it. From 0, it also passes the records of the
+    /// bootstrap, which have no anchors.
     pub fn include_later_records(&mut self, segment_len: u64) -> Result<()> {
         let segments = Segments::new(self.file_system.clone(), segment_len);
         loop {
             let (bytes, _) = segments.read_renamed("", self.len..self.len + MAX_COPY_LEN as u64)?;
             let ranges = parse_records_at(&bytes, self.len).flatten().map(|(range, _)| range);
-            match ranges.take_while(|range| is_anchored_frame(&bytes[range.start..])).last() {
+            let is_anchored = |range: &Range<usize>| is_anchored_frame(&bytes[range.start..]);
+            let ranges = ranges.skip_while(|range| self.len == 0 && !is_anchored(range));
+            match ranges.take_while(is_anchored).last() {
                 Some(last) => self.len += last.end as u64,
                 None => return Ok(()),
             }
@@ -47,7 +51,9 @@ impl RecordSource {
 impl Archive {
     /// Returns what [`Self::complete_partial_copy`] would do. It reads and verifies every source.
     pub fn plan_completion(&self, sources: &[RecordSource]) -> Result<Completion> {
-        let mut completion = Completion::default();
+        let written_gaps = list_written_gaps(&self.reader.catalog.segments);
+        let missing_len = written_gaps.iter().map(|gap| gap.end - gap.start).sum();
+        let mut completion = Completion { supplied_len: 0, missing_len };
         self.merge_unfetched_records(sources, |piece, unfetched_len| {
             match piece {
                 Piece::Record { .. } => completion.supplied_len += unfetched_len,
@@ -67,10 +73,14 @@ impl Archive {
         self.index.get_mut().stop_workers();
         let (segments, checksums) =
             (&*self.reader.catalog.segments, &self.reader.catalog.checksums);
-        let mut writer = SegmentWriter { segments, checksums, segment: None, gap_end: None };
+        let (gaps, unfetched) = (list_written_gaps(segments), list_unfetched_ranges(segments));
+        let mut writer = SegmentWriter { segments, checksums, segment: None, gap_end: None, gaps };
         self.merge_unfetched_records(sources, |piece, _| match piece {
             Piece::Record { offset, bytes } => writer.write_bytes(offset, bytes),
-            Piece::Gap(range) => writer.write_placeholders(range),
+            Piece::Gap(range) => {
+                writer.gaps.extend(unfetched.intersection(&RangeSet::from_iter([range.clone()])));
+                writer.write_placeholders(range)
+            }
         })?;
         writer.save_segment()?;
         segments.remote.remove_remote_files()
@@ -84,7 +94,7 @@ impl Archive {
     ) -> Result<()> {
         let segments = &*self.reader.catalog.segments;
         ensure_argument!(segments.remote.is_partial(), "the archive is no partial copy");
-        let unfetched = RangeSet::from_iter(segments.remote.list_missing_ranges());
+        let unfetched = list_unfetched_ranges(segments);
         let Some((first, last)) = unfetched.first().zip(unfetched.last()) else { return Ok(()) };
         let range =
             find_last_record_end(segments, first.start)?..find_next_record(segments, last.end)?;
@@ -112,6 +122,8 @@ struct SegmentWriter<'a> {
     segment: Option<(u64, Vec<u8>)>,
     /// The end of the latest gap, until the checksums before it are removed.
     gap_end: Option<u64>,
+    /// The gaps in the segments that were unfetched, up to the latest one.
+    gaps: RangeSet<u64>,
 }
 
 impl SegmentWriter<'_> {
@@ -154,6 +166,7 @@ impl SegmentWriter<'_> {
             // An earlier process can have indexed fetched bytes. Placeholders would contradict their spans.
             self.checksums.remove_prefix(end + SEARCH_LEN)?;
             self.checksums.write_file()?;
+            self.save_gaps()?;
         }
         let Some((number, bytes)) = self.segment.take() else { return Ok(()) };
         let disk = &self.segments.remote.disk;
@@ -163,6 +176,28 @@ impl SegmentWriter<'_> {
         file.sync()?;
         disk.rename_file(&temporary_name, &format_file_name(number))
     }
+
+    /// Call it before a segment with placeholders is saved, which then no longer counts as unfetched.
+    fn save_gaps(&self) -> Result<()> {
+        let mut state = self.segments.remote.state.lock();
+        let manifest = &mut state.as_mut().expect("the archive is partial").manifest;
+        manifest.completion_gaps.0 = self.gaps.iter().cloned().collect();
+        self.segments.remote.write_manifest(manifest)
+    }
+}
+
+fn list_unfetched_ranges(segments: &Segments) -> RangeSet<u64> {
+    segments.remote.list_missing_ranges().into_iter().collect()
+}
+
+/// Returns the gaps in the segments that an interrupted completion has saved.
+fn list_written_gaps(segments: &Segments) -> RangeSet<u64> {
+    let state = segments.remote.state.lock();
+    let recorded = state.iter().flat_map(|state| state.manifest.completion_gaps.0.iter().cloned());
+    let mut gaps = RangeSet::from_iter(recorded);
+    drop(state);
+    list_unfetched_ranges(segments).into_iter().for_each(|range| gaps.remove(range));
+    gaps
 }
 
 /// Returns `range` of the segments' files, with zeros for the missing ones.

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use leafsign_protocol::{Mark, Slot, decode, encode};
+use leafsign_protocol::{Appended, Mark, Slot, decode, encode};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,8 @@ pub struct Manifest {
     pub backup: Option<Bytes>,
     /// Whether index files of another hash key may still exist.
     pub has_replaced_files: bool,
+    /// The ranges for which an unfinished completion has begun to write placeholders.
+    pub completion_gaps: Appended<Vec<Range<u64>>>,
 }
 
 pub struct State {

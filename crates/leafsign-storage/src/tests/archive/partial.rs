@@ -163,23 +163,27 @@ fn completed_copy_keeps_the_records_of_an_unfinished_segment() {
     assert!(segment[500..1000] == fetched[500..1000]);
 }
 
-/// The first run stops before it removes the manifest.
 #[test]
-#[should_panic(expected = "known issue: a repeated completion counts no earlier placeholder")]
-fn known_issue_repeated_completion_counts_the_placeholders_of_the_first() {
+fn repeated_completion_counts_the_placeholders_of_an_interrupted_one() {
     let mut source = Replica::create_empty(1);
     source.archive.set_history_hash(Some(*b"hash"));
     source.append_bindings(0..COUNT);
-    let Replica { disk, options, archive, saved_len } = Replica::create_partial(&source);
-    let (manifest, first) = (read_file(&disk, "archive-remote"), archive.plan_completion(&[]));
-    archive.complete_partial_copy(&[]).unwrap();
-    replace_file(&disk, "archive-remote", &manifest);
-    let second = open_partitioned(&disk, &options, saved_len).unwrap().plan_completion(&[]);
-    let [first_len, second_len] = [first, second].map(|it| it.unwrap().missing_len);
-    assert_eq!(
-        first_len, second_len,
-        "known issue: a repeated completion counts no earlier placeholder"
-    );
+    let mut max_segment_count = 0;
+    for operation_count in (0..).step_by(3) {
+        let Replica { disk, options, archive, saved_len } = Replica::create_partial(&source);
+        let expected_len = archive.plan_completion(&[]).unwrap().missing_len;
+        disk.set_operation_limit(Some(operation_count));
+        _ = archive.complete_partial_copy(&[]);
+        disk.set_operation_limit(None);
+        if disk.open_file("archive-remote").unwrap().is_none() {
+            break;
+        }
+        max_segment_count = list_files(&disk, "archive-0").len();
+        let archive = open_partitioned(&disk, &options, saved_len).unwrap();
+        let missing_len = archive.plan_completion(&[]).unwrap().missing_len;
+        assert_eq!(missing_len, expected_len, "after {operation_count} operations");
+    }
+    assert!(max_segment_count > 2, "no interrupted run has saved a segment");
 }
 
 #[test]

@@ -353,14 +353,18 @@ fn completes_no_partial_copy_from_a_history_that_a_restore_has_dropped() {
 }
 
 /// Returns a partial copy after a restore that has kept the snapshot's entries. The hash of the snapshot's
-/// mark is in an unfetched block, which holds those of 4,096 entries.
+/// mark is in an unfetched block, which holds those of 4,096 entries. Snapshot 1 has the restored backup.
 fn replace_disk_after_restore(world: &mut World) -> Outcome<Slot> {
     sign_old_requests(world)?;
     world.inject_fault(Fault::TakeSnapshot);
+    sign(world, MAIN_KEY)?;
     world.run_for(2000)?;
     take_backup(world)?;
     drop_frames_in_flight(world)?;
-    restore_backup(world, 1)?;
+    world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 1 });
+    wait_for_seal(world)?;
+    world.inject_fault(Fault::TakeSnapshot);
+    recover_restored(world)?;
     while world.list_statuses().all(|it| it.applied.is_none_or(|mark| mark.position.index < 4200)) {
         keep_signing(world, 5000)?;
     }
@@ -377,7 +381,7 @@ fn completes_a_partial_copy_from_a_snapshot_that_a_restore_has_kept() {
     assert_eq!(report.violation, None);
 }
 
-/// Below cluster version 6, the state does not show where the restore has cut the history.
+/// Below cluster version 6, the state shows only the audit head at which the restore has cut the history.
 #[test]
 fn completes_a_partial_copy_from_before_a_restore_only_with_the_operator_s_assumption() {
     let settings = Settings { first_version: 5, ..create_partial_settings() };
@@ -386,6 +390,17 @@ fn completes_a_partial_copy_from_before_a_restore_only_with_the_operator_s_assum
         let error = world.complete_partial_copy(slot, &[(0, slot)], false).unwrap_err();
         assert!(error.to_string().contains("--assume-same-history"), "{error}");
         assert!(world.complete_partial_copy(slot, &[(0, slot)], true).unwrap().supplied_len > 0);
+        Ok(())
+    });
+    assert_eq!(report.violation, None);
+}
+
+#[test]
+fn completes_a_partial_copy_from_the_backup_of_a_restore_at_version_5() {
+    let settings = Settings { first_version: 5, ..create_partial_settings() };
+    let report = run_scenario(0, settings, |world: &mut World| {
+        let slot = replace_disk_after_restore(world)?;
+        assert!(world.complete_partial_copy(slot, &[(1, slot)], false).unwrap().supplied_len > 0);
         Ok(())
     });
     assert_eq!(report.violation, None);

@@ -67,3 +67,29 @@ fn reports_a_missing_part_of_the_index_copy_and_writes_it_again() {
     fixture.run_shell("leafsign cluster backup --output-directory backup");
     fixture.run_shell("leafsign cluster verify-backup --backup backup");
 }
+
+#[test]
+fn repairs_a_record_from_a_snapshot_without_a_checkpoint() {
+    let builder = create_builder().ledger_toml("timing.checkpoint_interval_ms = 3600000");
+    let recorded = RecordedCluster::start_with(builder);
+    let node = recorded.fixture.cluster.get_ledger(0);
+    find_binding_offset(node, "round-0-7");
+    node.kill();
+    recorded.run_shell("cp -a data/ledger-0 snapshot");
+    let get_checkpoint_len = || node.data_dir.join("checkpoint").metadata().unwrap().len();
+    let checkpoint_len = get_checkpoint_len();
+    assert!(checkpoint_len < 100, "the snapshot has a checkpoint of {checkpoint_len} bytes");
+    node.start();
+    recorded.fixture.cluster.wait_until_ready();
+    recorded.run_shell("leafsign cluster backup --output-directory backup");
+    wait_until("ledger-0 has saved a checkpoint", || {
+        (get_checkpoint_len() > checkpoint_len).then_some(())
+    });
+    node.kill();
+    let intact_bytes = std::fs::read(get_segment_path(node)).unwrap();
+    flip_binding_bit(node, "round-0-7");
+    let output = recorded
+        .run_shell("leafsign cluster repair-archive --data-dir data/ledger-0 --from snapshot");
+    assert!(!output.contains("repaired 0 bytes"), "{output}");
+    assert!(intact_bytes.starts_with(&std::fs::read(get_segment_path(node)).unwrap()));
+}
