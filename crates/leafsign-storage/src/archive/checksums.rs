@@ -5,7 +5,7 @@
 //! they are first indexed or scrubbed. No span covers a stored placeholder, since a repair replaces
 //! it, or a block that has a hash (`prefix/`).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -28,6 +28,9 @@ const MAX_CACHED_COUNT: usize = 16;
 pub struct Checksums {
     segments: Arc<Segments>,
     pub table: SpanTable,
+    /// By the start of each damaged span that was compared with the index: the offset to request from a peer,
+    /// while the span counts as foreign.
+    pub foreign_spans: Mutex<BTreeMap<u64, Option<u64>>>,
     checkpoint_lens: Mutex<VecDeque<u64>>,
     /// The spans that [`Checksums::find_mismatch`] need not read again.
     cached_spans: Mutex<VecDeque<Span>>,
@@ -35,9 +38,9 @@ pub struct Checksums {
 
 impl Checksums {
     pub fn new(segments: Arc<Segments>) -> Self {
-        let (table, (checkpoint_lens, cached_spans)) =
+        let (table, (foreign_spans, checkpoint_lens, cached_spans)) =
             (SpanTable::new(segments.clone()), Default::default());
-        Self { segments, table, checkpoint_lens, cached_spans }
+        Self { segments, table, foreign_spans, checkpoint_lens, cached_spans }
     }
 
     /// Loads the spans up to the checkpoint's archive length `len`. A file that is missing, damaged
@@ -126,6 +129,7 @@ impl Checksums {
     /// Removes the spans that end beyond `len`.
     pub fn truncate(&self, len: u64) -> Result<()> {
         self.table.truncate(len)?;
+        self.foreign_spans.lock().clear();
         self.record_checkpoint_len(len);
         Ok(())
     }

@@ -16,6 +16,7 @@
 mod block_copies;
 mod block_hashes;
 mod checksums;
+mod foreign_spans;
 mod frame;
 mod index;
 mod index_check;

@@ -74,6 +74,9 @@ impl ArchiveReader {
                 Err(error) => return Err(error),
                 Ok(_) => break,
             };
+            if self.is_foreign_span(start)? {
+                break;
+            }
             if record_starts.find_next_start(start).is_none() {
                 record_starts = match self.list_record_starts(start) {
                     Err(StorageError::Corrupt { .. }) if allows_unknown => RecordStarts::default(),

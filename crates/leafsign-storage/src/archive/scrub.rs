@@ -107,6 +107,7 @@ impl ArchiveReader {
             }
         }
         offsets.extend(self.list_lost_starts());
+        offsets.extend(self.catalog.checksums.foreign_spans.lock().values().flatten());
         Ok(offsets)
     }
 
@@ -128,6 +129,9 @@ impl ArchiveReader {
             return self.repair_blocks(&installed, offset, records);
         }
         verify_received_records(records, offset)?;
+        if self.repair_foreign_span(offset, records)? {
+            return Ok(());
+        }
         if is_placeholder_frame(records) {
             return self.split_at_peer_placeholder(offset, records);
         }

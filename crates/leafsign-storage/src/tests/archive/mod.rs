@@ -1,4 +1,5 @@
 mod damage;
+mod foreign_spans;
 mod migration;
 mod misplacement;
 mod partial;

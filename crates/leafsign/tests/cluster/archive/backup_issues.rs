@@ -1,11 +1,10 @@
-//! Known issues of repairs from a backup, and of a backup's copy of the index.
+//! Repairs from a backup or a snapshot, and a backup's copy of the index.
 
 use super::partial_copies::start_aged_ledger;
 use super::*;
 
 #[test]
-#[should_panic(expected = "known issue: a replica accepts the records of a lost history")]
-fn known_issue_repairs_a_record_from_a_backup_that_ends_in_a_lost_history() {
+fn repairs_a_record_from_a_backup_that_ends_in_a_lost_history() {
     // A checkpoint ends a span, and the foreign records must share theirs with the torn record.
     let builder = create_builder().ledger_toml("timing.checkpoint_interval_ms = 3600000");
     let mut recorded = RecordedCluster::start_with(builder);
@@ -46,15 +45,11 @@ fn known_issue_repairs_a_record_from_a_backup_that_ends_in_a_lost_history() {
         dd if=spare/archive-00000000 of=data/ledger-0/archive-00000000 bs=1M conv=notrunc,fsync",
     );
     node.start();
-    let is_repaired = wait_until("the replica repairs its segment or discards its index", || {
+    wait_until("every replica has the intact segment", || {
         let has_intact_bytes =
             |node| std::fs::read(get_segment_path(node)).unwrap().starts_with(&intact_bytes);
-        match fixture.cluster.ledgers.iter().all(has_intact_bytes) {
-            true => Some(true),
-            false => node.read_log().contains("an intact record contradicts it").then_some(false),
-        }
+        fixture.cluster.ledgers.iter().all(has_intact_bytes).then_some(())
     });
-    assert!(is_repaired, "known issue: a replica accepts the records of a lost history");
 }
 
 #[test]
