@@ -48,8 +48,27 @@ The runbook copies a whole segment, with the records of the lost history. In `cr
 `cluster repair-archive` passes the source's differing records to the same repair that takes a peer's, which replaces no intact record.
 If [the source is of this history](bug-partial-copy-runbook.md), it takes all of them. Otherwise it takes only those before an equal record whose checksum or content identifies the history.
 
-Misplaced records from before release 0.4.0 are valid, so the command leaves them, and their runbook still uses `dd`. A replica whose segment someone has overwritten with another history's still does not repair itself in every case.
+Misplaced records from before release 0.4.0 are valid, so the command leaves them, and their runbook still uses `dd`.
+
+## A segment that was already overwritten
+
+The command did not help a replica on which someone had run the old `dd`. Its own checksum of the span is the only proof of the right bytes, and no single copy has them: the peers lack the lost record, and the replica lacks those after the fork.
+
+Before a damaged span gets a placeholder, its valid records are now compared with the index. If one contradicts it, the span gets none, so no foreign record is indexed, and the replica requests the span from its start. It writes the peer's records, and keeps its own bytes where the peer has a placeholder, if the result has the span's checksum (`archive/foreign_spans.rs`).
+If a whole copy does not give that checksum, the span counts as ordinary damage again. That happens if the copied segment lacks the lost record too. Requesting every damaged span from its start was rejected, since each ordinary lost record would then be reported at a second offset.
+
+## Other shortcomings of the command
+
+A model-made test of the command found these.
+
+| case | cause | fix |
+|---|---|---|
+| It refused the very backup of a restore below cluster version 6. | Such a state has no kept position, and the hash of the backup's mark was among the missing records. | The state has the audit head at each restore since release 0.5.0. A source with that head is of this history. |
+| It refused a snapshot from before the first checkpoint. | Only the checkpoint identified a source. | The log is still whole then, and is read without a write. |
+| A rerun printed `0 bytes missing`. | Segments that the interrupted run had saved counted as fetched. | The manifest records the gaps before their segment is saved. |
 
 ## Tests
 
 `takes_only_the_shared_records_of_another_history`, `replaces_placeholders_and_takes_no_damage_or_placeholder_of_the_source`, and `repairs_a_lost_record_from_a_backup_of_a_dropped_history`, which runs the manual's command.
+
+`repairs_a_record_from_a_backup_that_ends_in_a_lost_history` and `repeated_completion_counts_the_placeholders_of_an_interrupted_one` were known issues. The others are `repairs_the_foreign_records_and_keeps_the_one_that_its_peer_has_lost`, `completes_a_partial_copy_from_the_backup_of_a_restore_at_version_5` and `repairs_a_record_from_a_snapshot_without_a_checkpoint`.

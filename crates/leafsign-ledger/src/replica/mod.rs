@@ -12,6 +12,7 @@
 mod awaited_epoch;
 mod backlog;
 mod catch_up_routing;
+mod claim_pause;
 mod completions;
 mod confirmations;
 mod copies;
@@ -87,6 +88,7 @@ use leafsign_protocol::{Address, Ballot, Priority, ReplicaId, Slot, encode};
 
 use self::awaited_epoch::AwaitedEpoch;
 use self::backlog::Backlog;
+use self::claim_pause::ClaimPause;
 use self::confirmations::Confirmations;
 use self::dispatcher::ApplyDispatcher;
 use self::eligibility::QuorumEligibility;
@@ -144,6 +146,7 @@ pub struct Replica {
     committed_at: Option<Duration>,
     gate: CampaignGate,
     confirmations: Confirmations,
+    claim_pause: ClaimPause,
     outage: OutageMonitor,
     eligibility: QuorumEligibility,
     marks: Marks,
@@ -225,6 +228,7 @@ impl Replica {
             committed_at: None,
             gate: CampaignGate::default(),
             confirmations: Confirmations::default(),
+            claim_pause: ClaimPause::default(),
             outage: OutageMonitor::default(),
             eligibility: QuorumEligibility::new(metadata),
             marks: Marks::default(),

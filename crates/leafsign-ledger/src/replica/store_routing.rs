@@ -6,7 +6,7 @@ use super::evidence::find_later_owner;
 use super::head_conditions::{
     can_spare_vote, has_later_stores, has_placed_head, is_claim_obsolete, may_write_vote,
 };
-use super::messages::HeadAccess;
+use super::messages::{HeadAccess, PeerStatus};
 use super::timers::Timer;
 use super::{Action, Replica, create_id};
 use crate::consensus::Permissions;
@@ -63,9 +63,15 @@ impl Replica {
 
     /// Starts the operations on the stores that are due. Call it last in a poll.
     pub(super) fn advance_stores(&mut self, actions: &mut Vec<Action>) {
+        let (vote_epoch, is_committing) = (self.raft.get_vote().term.epoch, self.is_committing());
+        let peer_heads =
+            self.peers.list_statuses(self.now.monotonic).filter_map(PeerStatus::find_owned_head);
+        let is_paused =
+            self.claim_pause.update_pause(self.now, vote_epoch, is_committing, peer_heads);
         let is_in_generation = |generation| self.stores.is_head_in_generation(generation);
         let update = (self.raft.get_head_update()).filter(|update| {
             self.is_replicating()
+                && !is_paused
                 && may_write_vote(update.vote, self.summary.header.epoch, is_in_generation)
         });
         let new_id = create_id(self.config.slot, self.create_nonce());

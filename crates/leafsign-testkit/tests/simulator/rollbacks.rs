@@ -1,7 +1,7 @@
 //! Restores, drills, snapshots and clones. With intact stores none may reuse a leaf, whatever the
 //! operator answers, and none may drain a key.
 
-use leafsign_protocol::operator::{RestoreRequest, StoresAssertion};
+use leafsign_protocol::operator::{OperatorError, RestoreRequest, StoresAssertion};
 use leafsign_protocol::{ErrorCode, Slot};
 use leafsign_testkit::simulator::{
     Answer, Copies, CopySource, Cut, Fault, MAIN_KEY, NodeId, Settings, Stop, World,
@@ -118,6 +118,32 @@ fn lets_a_drill_beside_production_go_ahead_only_by_sealing_production() {
         world.run_for(UNSEAL_NOTICE_MS)?;
         assert!(try_sign(world, 1, MAIN_KEY, 5000)?, "the drill does not sign");
         assert_no_signature(world, 0)
+    });
+}
+
+/// Each original replica is beside its store, and rewrites its head faster than a distant copy reads and writes it.
+#[test]
+fn takes_over_from_a_busy_cluster_whose_other_stores_are_distant() {
+    assert_passes(&Settings { requests_per_second: 100, ..create_settings() }, |world| {
+        start_drill(world, CopySource::Backup(0));
+        for slot in world.list_slots() {
+            for store in (0..3).filter(|index| *index != usize::from(slot.0)).map(NodeId::Store) {
+                world.set_latency(NodeId::ReplicaCopy(slot), store, 150);
+                world.set_latency(store, NodeId::ReplicaCopy(slot), 150);
+            }
+        }
+        wait_for_seal(world)?;
+        world.start_workload();
+        world.run_for(2000)?;
+        let request = RestoreRequest { take_over: true, ..world.create_restore_request() };
+        let mut result = world.recover_restored(request.clone())?;
+        // The workload can create a key between the plan and the claim.
+        if matches!(&result, Err(OperatorError::Refused(cause)) if cause.contains("--accept-key-loss"))
+        {
+            result = world.recover_restored(request)?;
+        }
+        result.expect("the drill takes over");
+        Ok(())
     });
 }
 

@@ -296,6 +296,14 @@ impl ColdStart {
             }
             Err(AttemptError::Failed(error)) => return Some(ColdStartEvent::Failed(error)),
             _ if matches!(attempt.step, Step::Prepared(_)) => return None,
+            Err(AttemptError::Pending)
+                if matches!(attempt.step, Step::ClaimingHeads(_))
+                    && attempt.recovery.takes_over() =>
+            {
+                format!(
+                    "{slot} has not claimed every head. If another copy of the ledger keeps writing them, stop that copy."
+                )
+            }
             Ok(None) | Err(AttemptError::Pending) => {
                 format!("{slot} is still waiting for its log, its peers or the stores.")
             }
