@@ -65,6 +65,7 @@ A model-made test of the command found these.
 |---|---|---|
 | It refused the very backup of a restore below cluster version 6. | Such a state has no kept position, and the hash of the backup's mark was among the missing records. | The state has the audit head at each restore since release 0.5.0. A source with that head is of this history. |
 | It refused a snapshot from before the first checkpoint. | Only the checkpoint identified a source. | The log is still whole then, and is read without a write. |
+| Beside that snapshot, the status counted one full copy, and said that none was ready. | While nothing commits, the replicas count any whole disk. | The count is 0 with that advice. |
 | A rerun printed `0 bytes missing`. | Segments that the interrupted run had saved counted as fetched. | The manifest records the gaps before their segment is saved. |
 
 ## Tests

@@ -8,6 +8,10 @@ use leafsign_protocol::signer::Readiness;
 /// copies. Returns `None` if the first does not count them.
 pub fn list_full_copies(statuses: &[&ReplicaStatus]) -> Option<Vec<Slot>> {
     let counted = statuses.first()?.full_copies.0.as_ref()?;
+    // While nothing commits, the replicas also count a whole disk that is too old to be a source.
+    if describe_missing_source(statuses).is_some() {
+        return Some(Vec::new());
+    }
     let is_full = |status: &&&ReplicaStatus| {
         let own = status.full_copies.0.as_ref().unwrap_or(counted);
         [counted, own].iter().all(|slots| slots.contains(&status.id.slot))
@@ -173,6 +177,23 @@ mod tests {
         }));
         rows[2].status = None;
         assert_eq!(ClusterStatus::combine(rows).full_copy_count, Some(2));
+    }
+
+    #[test]
+    fn counts_no_full_copy_while_the_partial_copies_have_no_source() {
+        let rows = (0..3).map(|slot| {
+            create_row(slot, |status| {
+                status.full_copies.0 = Some(vec![Slot(0)]);
+                let catch_up = CatchUpStatus { source: Slot(0), copied_len: 1, total_len: 2 };
+                match slot {
+                    0 => status.readiness = Readiness::NotReady,
+                    _ => status.catch_up.0 = Some(catch_up),
+                }
+            })
+        });
+        let status = ClusterStatus::combine(rows.collect());
+        assert!(status.advice.is_some_and(|advice| advice.starts_with(MISSING_SOURCE)));
+        assert_eq!(status.full_copy_count, Some(0));
     }
 
     #[test]
