@@ -353,14 +353,18 @@ fn completes_no_partial_copy_from_a_history_that_a_restore_has_dropped() {
 }
 
 /// Returns a partial copy after a restore that has kept the snapshot's entries. The hash of the snapshot's
-/// mark is in an unfetched block, which holds those of 4,096 entries.
+/// mark is in an unfetched block, which holds those of 4,096 entries. Snapshot 1 has the restored backup.
 fn replace_disk_after_restore(world: &mut World) -> Outcome<Slot> {
     sign_old_requests(world)?;
     world.inject_fault(Fault::TakeSnapshot);
+    sign(world, MAIN_KEY)?;
     world.run_for(2000)?;
     take_backup(world)?;
     drop_frames_in_flight(world)?;
-    restore_backup(world, 1)?;
+    world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 1 });
+    wait_for_seal(world)?;
+    world.inject_fault(Fault::TakeSnapshot);
+    recover_restored(world)?;
     while world.list_statuses().all(|it| it.applied.is_none_or(|mark| mark.position.index < 4200)) {
         keep_signing(world, 5000)?;
     }
@@ -377,7 +381,7 @@ fn completes_a_partial_copy_from_a_snapshot_that_a_restore_has_kept() {
     assert_eq!(report.violation, None);
 }
 
-/// Below cluster version 6, the state does not show where the restore has cut the history.
+/// Below cluster version 6, the state shows only the audit head at which the restore has cut the history.
 #[test]
 fn completes_a_partial_copy_from_before_a_restore_only_with_the_operator_s_assumption() {
     let settings = Settings { first_version: 5, ..create_partial_settings() };
@@ -391,25 +395,53 @@ fn completes_a_partial_copy_from_before_a_restore_only_with_the_operator_s_assum
     assert_eq!(report.violation, None);
 }
 
+#[test]
+fn completes_a_partial_copy_from_the_backup_of_a_restore_at_version_5() {
+    let settings = Settings { first_version: 5, ..create_partial_settings() };
+    let report = run_scenario(0, settings, |world: &mut World| {
+        let slot = replace_disk_after_restore(world)?;
+        assert!(world.complete_partial_copy(slot, &[(1, slot)], false).unwrap().supplied_len > 0);
+        Ok(())
+    });
+    assert_eq!(report.violation, None);
+}
+
+/// Makes a replica lag beyond the retained log, and returns whether it still copies when it first votes.
+fn votes_during_its_catch_up(world: &mut World) -> Outcome<bool> {
+    keep_signing(world, 2000)?;
+    // The first handover for latency is due about now.
+    assert!(world.run_until(TIMEOUT_MS, |world| world.find_leader().is_some())?);
+    let slot = rank_slots(world)[2];
+    kill(world, vec![NodeId::Replica(slot)], FAULT_DURATION_MS);
+    sign_old_requests(world)?;
+    world.end_faults();
+    let is_copying =
+        |world: &World| find_status(world, slot).is_some_and(|it| it.catch_up.0.is_some());
+    assert!(world.run_until(TIMEOUT_MS, is_copying)?, "the log has sufficed");
+    let is_voter = |world: &World| {
+        find_status(world, slot).is_some_and(|it| it.voting_replicas.contains(&slot))
+    };
+    assert!(world.run_until(TIMEOUT_MS, is_voter)?);
+    Ok(is_copying(world))
+}
+
 /// The history's rate limits only a partial copy, which would need over a minute.
 #[test]
 fn lagging_replica_copies_all_that_it_lacks_before_it_votes() {
     assert_passes(&create_partial_settings(), |world| {
-        keep_signing(world, 2000)?;
-        // The first handover for latency is due about now.
-        assert!(world.run_until(TIMEOUT_MS, |world| world.find_leader().is_some())?);
-        let slot = rank_slots(world)[2];
-        kill(world, vec![NodeId::Replica(slot)], FAULT_DURATION_MS);
-        sign_old_requests(world)?;
-        world.end_faults();
-        let is_copying =
-            |world: &World| find_status(world, slot).is_some_and(|it| it.catch_up.0.is_some());
-        assert!(world.run_until(TIMEOUT_MS, is_copying)?, "the log has sufficed");
-        let is_voter = |world: &World| {
-            find_status(world, slot).is_some_and(|it| it.voting_replicas.contains(&slot))
-        };
-        assert!(world.run_until(TIMEOUT_MS, is_voter)?);
-        assert!(!is_copying(world), "{slot} votes as a partial copy");
+        assert!(!votes_during_its_catch_up(world)?, "it votes as a partial copy");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lagging replica copies before it votes")]
+fn known_issue_lagging_replica_votes_as_a_partial_copy() {
+    assert_passes(&create_partial_settings(), |world| {
+        assert!(
+            votes_during_its_catch_up(world)?,
+            "known issue: a lagging replica copies before it votes"
+        );
         Ok(())
     });
 }

@@ -1,11 +1,10 @@
-//! Known issues of repairs from a backup, and of a backup's copy of the index.
+//! Repairs from a backup or a snapshot, and a backup's copy of the index.
 
 use super::partial_copies::start_aged_ledger;
 use super::*;
 
 #[test]
-#[should_panic(expected = "known issue: a replica accepts the records of a lost history")]
-fn known_issue_repairs_a_record_from_a_backup_that_ends_in_a_lost_history() {
+fn repairs_a_record_from_a_backup_that_ends_in_a_lost_history() {
     // A checkpoint ends a span, and the foreign records must share theirs with the torn record.
     let builder = create_builder().ledger_toml("timing.checkpoint_interval_ms = 3600000");
     let mut recorded = RecordedCluster::start_with(builder);
@@ -46,15 +45,11 @@ fn known_issue_repairs_a_record_from_a_backup_that_ends_in_a_lost_history() {
         dd if=spare/archive-00000000 of=data/ledger-0/archive-00000000 bs=1M conv=notrunc,fsync",
     );
     node.start();
-    let is_repaired = wait_until("the replica repairs its segment or discards its index", || {
+    wait_until("every replica has the intact segment", || {
         let has_intact_bytes =
             |node| std::fs::read(get_segment_path(node)).unwrap().starts_with(&intact_bytes);
-        match fixture.cluster.ledgers.iter().all(has_intact_bytes) {
-            true => Some(true),
-            false => node.read_log().contains("an intact record contradicts it").then_some(false),
-        }
+        fixture.cluster.ledgers.iter().all(has_intact_bytes).then_some(())
     });
-    assert!(is_repaired, "known issue: a replica accepts the records of a lost history");
 }
 
 #[test]
@@ -66,4 +61,30 @@ fn reports_a_missing_part_of_the_index_copy_and_writes_it_again() {
     assert!(output.contains("copy of the index"), "{output}");
     fixture.run_shell("leafsign cluster backup --output-directory backup");
     fixture.run_shell("leafsign cluster verify-backup --backup backup");
+}
+
+#[test]
+fn repairs_a_record_from_a_snapshot_without_a_checkpoint() {
+    let builder = create_builder().ledger_toml("timing.checkpoint_interval_ms = 3600000");
+    let recorded = RecordedCluster::start_with(builder);
+    let node = recorded.fixture.cluster.get_ledger(0);
+    find_binding_offset(node, "round-0-7");
+    node.kill();
+    recorded.run_shell("cp -a data/ledger-0 snapshot");
+    let get_checkpoint_len = || node.data_dir.join("checkpoint").metadata().unwrap().len();
+    let checkpoint_len = get_checkpoint_len();
+    assert!(checkpoint_len < 100, "the snapshot has a checkpoint of {checkpoint_len} bytes");
+    node.start();
+    recorded.fixture.cluster.wait_until_ready();
+    recorded.run_shell("leafsign cluster backup --output-directory backup");
+    wait_until("ledger-0 has saved a checkpoint", || {
+        (get_checkpoint_len() > checkpoint_len).then_some(())
+    });
+    node.kill();
+    let intact_bytes = std::fs::read(get_segment_path(node)).unwrap();
+    flip_binding_bit(node, "round-0-7");
+    let output = recorded
+        .run_shell("leafsign cluster repair-archive --data-dir data/ledger-0 --from snapshot");
+    assert!(!output.contains("repaired 0 bytes"), "{output}");
+    assert!(intact_bytes.starts_with(&std::fs::read(get_segment_path(node)).unwrap()));
 }
