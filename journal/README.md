@@ -244,16 +244,20 @@ Each entry records one design decision: the problem, the options with their numb
 - [A backup lacked the hashes of a wrongly built tree](bug-backup-lacks-leaf-hashes.md).
 - [One bad block stopped a replica at every start](bug-bad-block.md).
 - [`sign-batch` signed a line that was in no version of its input](bug-batch-files-change.md).
-- [`sign-batch` fails on slow links and under low rate limits, and leaves its region](bug-batch-pipeline.md).
+- [`sign-batch` failed on slow links and under low rate limits, and left its region](bug-batch-pipeline.md).
 - [`sign-batch` spent a key's last leaves on lines that it never wrote](bug-batch-spends-leaves-on-later-lines.md).
 - [A catch-up starved beside TCP transfers, and between busy hosts](bug-bulk-starvation.md).
-- [A key that requires approvals cannot make certificates](bug-certificate-approvals.md).
+- [A key that requires approvals could not make certificates](bug-certificate-approvals.md).
 - [Clients signed other bytes than the caller meant, or misreported the outcome](bug-clients-sign-other-bytes.md).
 - [Six commands report a wrong outcome, or wait without need](bug-command-outcomes.md).
+- [The commands and the runbooks misjudged the cluster after an interrupted `cluster apply`](bug-commands-after-interrupted-apply.md).
 - [The completion of a partial copy discarded records](bug-completion-discards-records.md).
+- [Two backups in one bucket damaged each other, and a lost index list went unreported](bug-concurrent-backups.md).
 - [A credential that had ended signed again](bug-ended-credential-signs.md).
 - [An election fails the requests of evicted logins](bug-evicted-login-fails-in-election.md).
+- [A continued export and a search could miss records](bug-export-and-search-miss-records.md).
 - [A replica that lacked records counted as a full copy](bug-false-full-copy.md).
+- [Two warnings blamed healthy parts](bug-false-warnings.md).
 - [A generation's number was accepted although the seal named it](bug-generation-accepted-twice.md).
 - [A generation forgot a seal in stores that it could not reach](bug-generation-forgets-seal.md).
 - [A leader with exactly half of the stores never handed over](bug-half-of-the-stores.md).
@@ -261,30 +265,38 @@ Each entry records one design decision: the problem, the options with their numb
 - [Two imports passed a check that should have refused them](bug-import-checks.md).
 - [The rebuild of a run filled the disk, or discarded the later runs](bug-index-rebuild.md).
 - [An intact backup could not be restored, or was never finished](bug-intact-backups.md).
+- [Three tests failed now and then](bug-intermittent-tests.md).
 - [An interrupted change blocked the commands that would repair it](bug-interrupted-change-blocks-repair.md).
 - [Each interrupted generation halved every key](bug-interrupted-generation.md).
 - [The leader flooded a lagging follower, which did not answer for its status](bug-lagging-follower.md).
 - [A large state: its memory, its catch-up, and other long transfers](bug-large-state.md).
+- [A replica returned late after very many small trees were built](bug-late-return-after-small-trees.md).
 - [Fetches of leaf hashes had no flow control, and nothing waited for them](bug-leaf-hash-fetches.md).
 - [A step of the load failed on an old ledger](bug-load-step-needs-disk.md).
-- [A replica returned late after very many small trees were built](bug-late-return-after-small-trees.md).
+- [A long job failed when its login ended](bug-login-ends-during-job.md).
 - [A login lacked a required claim, and logins locked admins out](bug-logins-lack-claims-and-lock-admins-out.md).
 - [With 10,000 keys, packet loss stopped all signing](bug-long-record.md).
+- [One damaged old record lost its neighbours](bug-lost-neighbours.md).
+- [Pages of the manual contradicted each other](bug-manual-contradictions.md).
 - [The manual's commands could overwrite the key-encryption keys](bug-manual-overwrites-secret.md).
 - [A restore that lost very many keys never ended](bug-many-key-losses.md).
 - [A missing part of a backup's index was not reported](bug-missing-index-part.md).
 - [The status was `ready` beside a signer with a missing mark](bug-missing-mark-status.md).
+- [Lost records discarded the later runs](bug-moved-chunk-ends.md).
 - [A new replica reported a seal during a partition](bug-new-replica-false-seal.md).
+- [`audit verify` had a size limit, and `verify` printed too low a generation](bug-offline-check-bounds.md).
 - [A signer with an old clock refused valid logins](bug-old-clock-refuses-logins.md).
 - [A node's old secrets kept their power](bug-old-secrets-keep-power.md).
 - [One replica with a one-way link kept a healthy majority from being unsealed](bug-one-way-link-blocks-unseal.md).
 - [Bugs in the operator's files](bug-operator-files.md).
+- [Ordinary outside programs and files were refused](bug-outside-programs.md).
+- [The approvers' page still showed stale and false results](bug-page-late-replies.md).
 - [The approvers' page showed false results](bug-page-shows-false-result.md).
 - [A panic looked like the end of the audit log](bug-panic-ends-audit-search.md).
 - [A partial copy fell behind under load](bug-partial-copy-falls-behind.md).
 - [A partial copy that votes is taken for one that cannot serve](bug-partial-copy-is-not-ready.md).
 - [The runbook for partial copies discarded confirmed bindings](bug-partial-copy-runbook.md).
-- [Two unsafe PostgreSQL settings were accepted](bug-postgres-settings.md).
+- [Unsafe PostgreSQL settings were accepted](bug-postgres-settings.md).
 - [Trees built in advance stopped all signing after a restore](bug-prebuilt-trees-stop-signing.md).
 - [Commands and signers of 0.4.0 misreport what 0.5.0 has added](bug-previous-clients.md).
 - [The operator's files did not refuse a lost seed, or a number on other stores](bug-receipt-lacks-evidence.md).
@@ -292,16 +304,22 @@ Each entry records one design decision: the problem, the options with their numb
 - [Requests without an approval raised a key's ceiling](bug-refused-requests-raise-ceiling.md).
 - [The repair from a backup gave a replica another history](bug-repair-mixes-histories.md).
 - [Signers and the status miscounted the replicas during a change](bug-replicas-without-votes.md).
+- [64 restarts removed the evidence of a rollback](bug-restarts-remove-gap.md).
 - [A later restore hid a rollback of the stores](bug-restore-hides-rollback.md).
-- [A restore stalls while a store is down after a generation](bug-restore-stalls-after-generation.md).
 - [A restore puts heads in other regions](bug-restore-misplaces-heads.md).
+- [A restore stalled while a store was down after a generation](bug-restore-stalls-after-generation.md).
 - [A memory snapshot resumed a recovery that had long ended](bug-resumed-recovery.md).
 - [A resumed signer repeated an answered call](bug-resumed-signer-repeats-call.md).
 - [`token rotate` revokes the old token and discards the new one](bug-rotation-loses-token.md).
 - [The runbooks prefer an old disk to a later backup](bug-runbook-ignores-later-backup.md).
 - [Four simulator seeds of release 0.5.0 had no diagnosis](bug-simulator-busy-loop.md).
+- [Repairs did not end on a slow link, and fetched a long gap slowly](bug-slow-repairs.md).
+- [A signer needed 14 s to exit](bug-slow-signer-exit.md).
+- [A full disk, a team's tokens and a retired key stopped or wasted work](bug-small-access-limits.md).
+- [The SPSDK providers failed for some hashes, and spent a leaf on a wrong key](bug-spsdk-providers.md).
 - [The status and the alerts missed expired certificates and held leaves](bug-status-hides-expiry.md).
 - [A change or a login got a status that was not its outcome](bug-status-is-not-the-outcome.md).
+- [`recover --take-over` never ended beside a busy copy](bug-take-over-starves.md).
 - [One team filled a full ledger, and stalled the leader](bug-team-fills-full-ledger.md).
 - [Trees behind a slow link stopped the signing of other keys](bug-tree-results-flood-link.md).
 - [A restore dropped confirmed entries that intact disks held](bug-unproven-tail.md).
@@ -310,4 +328,5 @@ Each entry records one design decision: the problem, the options with their numb
 - [A change passed through a layout in which one replica or one store decides](bug-unsafe-intermediate-layouts.md).
 - [The audit log had no record of an unseal](bug-unseal-not-audited.md).
 - [Unused keys cost time on the replicas' threads](bug-unused-keys.md).
+- [The signer broke some valid HTTP/2](bug-valid-http2.md).
 - [`verify` accepted an unsigned file that quoted a certificate](bug-verify-accepts-quoted-certificate.md).
