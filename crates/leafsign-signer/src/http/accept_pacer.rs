@@ -69,4 +69,22 @@ mod tests {
         let due_at = pacer.get_next_pass_time();
         assert!(pacer.is_pacing(due_at) && !pacer.is_pacing(due_at + IDLE_TIMEOUT));
     }
+
+    /// While the kernel's queue stays full, it ignores the attempts of every host, which so get no 503.
+    #[test]
+    #[should_panic(expected = "known issue: one pool's flood stops the accepts of every host")]
+    fn known_issue_keeps_accepting_during_a_flood_of_connections() {
+        let (mut pacer, flood_duration) = (AcceptPacer::default(), Duration::from_secs(6));
+        let mut paused_duration = Duration::ZERO;
+        while let now = pacer.get_next_pass_time()
+            && now < flood_duration
+        {
+            pacer.record_pass(now, true);
+            paused_duration += (pacer.get_next_pass_time() - now).saturating_sub(PASS_INTERVAL);
+        }
+        assert!(
+            paused_duration < flood_duration / 2,
+            "known issue: one pool's flood stops the accepts of every host"
+        );
+    }
 }
