@@ -409,11 +409,9 @@ mod tests {
             fixture.push_slices(3 * thread_count);
             (0..300)
                 .for_each(|client_id| _ = fixture.push_signatures(client_id, 9, SIGNATURE_COST));
-            for _ in 0..3 {
-                assert_eq!(fixture.run_round(), vec!["slice"; thread_count]);
+            for expected in ["slice", "slice", "slice", "signatures"] {
+                assert_eq!(fixture.run_round(), vec![expected; thread_count]);
             }
-            // The runtime already signs on the only core.
-            assert_eq!(fixture.run_round(), vec!["signatures"; core_count / 2]);
         }
     }
 
