@@ -40,6 +40,7 @@ from link_faults import LinkFaults
 from liveness import LivenessFaults
 from logins import LEDGER_SETTINGS, run_logins
 from members import run_member_changes
+from mixed import run_mixed_scenario
 from mutants import check_generation_mutants, check_mutants, check_overload_mutants, check_restore_mutants
 from overload import check_phases, describe_phases, run_overload
 from partial_copies import run_partial_copies
@@ -67,7 +68,7 @@ UPGRADE_SET = (
     "upgrade", "upgrade-crash-1", "upgrade-crash-2", "upgrade-members", "upgrade-members-faults", "upgrade-leaves",
 )  # fmt: skip
 PREVIOUS_RELEASE_SET = (*UPGRADE_SET, "upgrade-members-short")
-SCENARIOS = (*FULL_SET, *SNAPSHOT_SET, *PREVIOUS_RELEASE_SET, "first-release", "kubernetes", "short")
+SCENARIOS = (*FULL_SET, *SNAPSHOT_SET, *PREVIOUS_RELEASE_SET, "first-release", "kubernetes", "short", "mixed")
 MUTANT_CHECKS = {
     "dev-a": check_mutants,
     "races": check_mutants,
@@ -87,7 +88,7 @@ def main() -> int:
         "--scenario",
         action="append",
         choices=SCENARIOS,
-        help="default: all but `*short`, `first-release`, `kubernetes`, `criu` and `qemu*`, in parallel",
+        help="default: all but `*short`, `mixed`, `first-release`, `kubernetes`, `criu` and `qemu*`, in parallel",
     )
     parser.add_argument(
         "--previous-binary", type=Path, help="the previous release, which adds the scenarios `upgrade*`"
@@ -171,6 +172,9 @@ def run_scenario(name: str, cluster: Cluster, seed: int, binary: Path) -> None:
         return
     if "members" in name:
         run_member_changes(cluster, seed, binary, name.endswith("-faults"), name.endswith("-short"))
+        return
+    if name == "mixed":
+        run_mixed_scenario(cluster, seed)
         return
     if name == "partial":
         run_partial_copies(cluster, seed)

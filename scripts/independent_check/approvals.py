@@ -52,6 +52,9 @@ def check_approvals(approvals: dict[bytes, Approval], attempts: list[Attempt], e
 class Approvals:
     def __init__(self, workload: Workload) -> None:
         self.workload, self.history = workload, workload.history
+        workload.client.create_key(GUARDED_KEY, params="h10w2/h5w2", max_rate=100)
+        workload.tokens["release"] = workload.client.create_team("release", [GUARDED_KEY])
+        workload.client.create_team("security", [])
         self.approvals: dict[bytes, Approval] = {}
         # The first person has two tokens, which must count as one vote.
         self.approvers = [self.create_approver(owner) for owner in ("alice@test", "ALICE@test", "bob@test")]
@@ -94,6 +97,17 @@ class Approvals:
         finally:
             self.requests_stopped.set()
 
+    def start_requests(self) -> None:
+        """`GUARDED_KEY` requires two approvals from now on."""
+        self.history.restrictions.append(Restriction("approvals", GUARDED_KEY, time.monotonic()))
+        options = ("--require-approvals", 2, "--approver-team", "security")
+        self.workload.cluster.run_command(0, "key", "update", GUARDED_KEY, *options)
+        self.workload.start_thread(self.request_approvals, 3)
+
+    def stop_requests(self) -> None:
+        self.requests_stop.set()
+        self.requests_stopped.wait()
+
     def retire_key(self) -> None:
         client, start = self.workload.client, time.monotonic()
         self.workload.cluster.run_command(0, "key", "retire", RETIRED_KEY, "--after", "2s")
@@ -112,7 +126,7 @@ class Approvals:
 
     def check_attempts(self) -> None:
         attempts = [attempt for attempt in self.history.attempts if attempt.request.key == GUARDED_KEY]
-        approvals, ended_at = self.approvals, self.history.restores[0].time
+        approvals, ended_at = self.approvals, min((restore.time for restore in self.history.restores), default=inf)
         signed = next(attempt for attempt in attempts if attempt.status == 200)
         message = signed.request.message
         second = replace(signed, request=replace(signed.request, request_id="control"))
@@ -127,20 +141,14 @@ class Approvals:
 def run_approvals(cluster: Cluster, seed: int) -> None:
     workload, generator = Workload(cluster, seed), random.Random(seed)
     client, restores = workload.client, Restores(cluster, workload, generator, False)
-    for key in (GUARDED_KEY, RETIRED_KEY):
-        client.create_key(key, params="h10w2/h5w2", max_rate=100)
-    workload.tokens["release"] = client.create_team("release", [GUARDED_KEY])
-    client.create_team("security", [])
+    client.create_key(RETIRED_KEY, params="h10w2/h5w2", max_rate=100)
     workload.key_weights[RETIRED_KEY] = 10
     approvals = Approvals(workload)
     workload.start_traffic()
     unprotected = restores.take_backup_and_revoke()
-    cluster.history.restrictions.append(Restriction("approvals", GUARDED_KEY, time.monotonic()))
-    cluster.run_command(0, "key", "update", GUARDED_KEY, "--require-approvals", 2, "--approver-team", "security")
-    workload.start_thread(approvals.request_approvals, 3)
+    approvals.start_requests()
     run_common_faults(workload, generator)
-    approvals.requests_stop.set()
-    approvals.requests_stopped.wait()
+    approvals.stop_requests()
 
     approvals.request_approval(client, b"used", False)
     approved = take_copy(cluster, "approved")

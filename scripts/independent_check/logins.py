@@ -108,6 +108,9 @@ class Logins:
                 request = Request(job.team, "short", f"{job.run_id}-{generator.randbytes(4).hex()}", b"job")
                 client.sign_request(generator.choice(client.signers), job.token, request)
 
+    def wait_for_evictions(self) -> None:
+        wait_until("evicted tickets", lambda: sum("." in it.token.secret for it in self.logins) > 2 * TABLE_LENGTH, 120)
+
     def check_audit(self) -> None:
         """The last retries use the teams' own tokens, so only requests that a login got signed are compared."""
         token_ids = {login.token.id for login in self.logins}
@@ -119,17 +122,24 @@ class Logins:
         record_checks(self.history, check_logins(self.logins, bindings), controls)
 
 
-def run_logins(cluster: Cluster, seed: int) -> None:
-    workload, issuer = Workload(cluster, seed), Issuer()
-    cluster.resources.callback(issuer.close)
+def start_logins(workload: Workload) -> Logins:
+    """Starts the issuer, and the threads of the jobs. The cluster needs `LEDGER_SETTINGS`."""
+    issuer = Issuer()
+    workload.cluster.resources.callback(issuer.close)
     for team in TEAMS:
         options = ("--team", team, "--issuer", issuer.url, "--claim", f"repository=test/{team}")
-        cluster.run_command(0, "login-rule", "create", team, *options)
+        workload.cluster.run_command(0, "login-rule", "create", team, *options)
     logins = Logins(workload, issuer)
-    workload.start_traffic()
     for timeout_s in (1, 3, 8):
         workload.start_thread(logins.run_jobs, timeout_s)
+    return logins
+
+
+def run_logins(cluster: Cluster, seed: int) -> None:
+    workload = Workload(cluster, seed)
+    workload.start_traffic()
+    logins = start_logins(workload)
     run_common_faults(workload, random.Random(seed))
-    wait_until("evicted tickets", lambda: sum("." in it.token.secret for it in logins.logins) > 2 * TABLE_LENGTH, 120)
+    logins.wait_for_evictions()
     workload.settle_requests()
     logins.check_audit()

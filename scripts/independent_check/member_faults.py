@@ -27,9 +27,37 @@ def restore_old_disk(cluster: Cluster, node: Node) -> None:
         empty_directory(node.data_dir)
 
 
-class MemberFaults:
-    def __init__(self, cluster: Cluster, pool: SignerPool, relay: Relay, generator: random.Random) -> None:
+class ReplicaFaults:
+    """The faults that need neither a relay nor a pool of signers."""
+
+    def __init__(self, cluster: Cluster) -> None:
         self.cluster = cluster
+
+    def find_leader(self) -> Node:
+        """Returns the first replica during an election."""
+        rows = self._get_status()["replicas"]
+        names = [row["name"] for row in rows if (row["status"] or {}).get("role") == "leader"]
+        return next((node for node in self.cluster.ledgers if node.name in names), self.cluster.ledgers[0])
+
+    def restart_replicas(self, nodes: list[Node], change_disk: Callable[[Node], None] = lambda _: None) -> None:
+        self.cluster.kill_nodes(nodes)
+        for node in nodes:
+            change_disk(node)
+        self.cluster.start_nodes(nodes)
+        wait_until("a ready replica", lambda: self.cluster.get_state() in ("ready", "degraded"))
+
+    def pause_processes(self, nodes: list[Node]) -> None:
+        pause_nodes(nodes)
+        time.sleep(max(self.cluster.max_pause_s, SESSION_TIMEOUT_S) + 1)
+        send_signal(nodes, signal.SIGCONT)
+
+    def _get_status(self) -> Any:
+        return json.loads(self.cluster.run_operator_command(None, "--json", "cluster", "status").stdout)
+
+
+class MemberFaults(ReplicaFaults):
+    def __init__(self, cluster: Cluster, pool: SignerPool, relay: Relay, generator: random.Random) -> None:
+        super().__init__(cluster)
         self.pool = pool
         self.relay = relay
         self.generator = generator
@@ -74,24 +102,6 @@ class MemberFaults:
             ("old disk under the pool", self.revert_pool_disk),
         )
 
-    def find_leader(self) -> Node:
-        """Returns the first replica during an election."""
-        rows = self._get_status()["replicas"]
-        names = [row["name"] for row in rows if (row["status"] or {}).get("role") == "leader"]
-        return next((node for node in self.cluster.ledgers if node.name in names), self.cluster.ledgers[0])
-
-    def restart_replicas(self, nodes: list[Node], change_disk: Callable[[Node], None] = lambda _: None) -> None:
-        self.cluster.kill_nodes(nodes)
-        for node in nodes:
-            change_disk(node)
-        self.cluster.start_nodes(nodes)
-        wait_until("a ready replica", lambda: self.cluster.get_state() in ("ready", "degraded"))
-
-    def pause_processes(self, nodes: list[Node]) -> None:
-        pause_nodes(nodes)
-        time.sleep(max(self.cluster.max_pause_s, SESSION_TIMEOUT_S) + 1)
-        send_signal(nodes, signal.SIGCONT)
-
     def isolate_leader(self) -> None:
         """The signers and the operator still reach it."""
         name = self.find_leader().name
@@ -129,6 +139,3 @@ class MemberFaults:
 
     def _shuffle_faults(self, *faults: Fault) -> list[Fault]:
         return self.generator.sample(faults, len(faults))
-
-    def _get_status(self) -> Any:
-        return json.loads(self.cluster.run_operator_command(None, "--json", "cluster", "status").stdout)

@@ -215,12 +215,13 @@ class MemberChanges(Restores):
             text += f'[[regions]]\nname = "{name}"\nledgers = [{addresses}]\n{"" if index else signers}\n'
         path.write_text(text)
 
-    def apply_layout(self, layout: Layout) -> None:
+    def apply_layout(self, layout: Layout, faults: Iterator[Fault] | None = None) -> None:
         """Afterwards it stops the removed replicas, and restarts the others with their new files."""
         cluster = self.cluster
         self.write_spec(layout)
         if self.faults:
             faults = self.faults.generate_replica_faults(lambda: self.command.kill() if self.command else None)
+        if faults:
             if not any(self.run_apply(faults) for _ in range(MAX_RUN_COUNT)):
                 raise TimeoutError(f"`cluster apply` failed {MAX_RUN_COUNT} times")
         else:

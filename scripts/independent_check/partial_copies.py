@@ -22,12 +22,7 @@ def run_partial_copies(cluster: Cluster, seed: int) -> None:
     cluster.start_with_relay(3, seed)
     workload, generator = Workload(cluster, seed), random.Random(seed)
     workload.start_traffic()
-    with record_step(cluster.history, "the archive grows"):
-        time.sleep(3)
-        for index in range(FILLER_KEY_COUNT):
-            cluster.run_command(0, "key", "create", f"filler-{index}", "--params", "h5w1/h15w1")
-        # The next checkpoint covers these keys.
-        time.sleep(4)
+    grow_archive(cluster)
     replaced, *full_copies = generator.sample(cluster.ledgers, len(cluster.ledgers))
     with record_step(cluster.history, "an empty replica votes"):
         cluster.kill_nodes([replaced])
@@ -50,6 +45,15 @@ def run_partial_copies(cluster: Cluster, seed: int) -> None:
     for node in full_copies:
         run_step(workload, f"{node.name} gets an empty disk", partial(replace_disk, cluster, node))
     workload.settle_requests()
+
+
+def grow_archive(cluster: Cluster) -> None:
+    with record_step(cluster.history, "the archive grows"):
+        time.sleep(3)
+        for index in range(FILLER_KEY_COUNT):
+            cluster.run_command(0, "key", "create", f"filler-{index}", "--params", "h5w1/h15w1")
+        # The next checkpoint covers these keys.
+        time.sleep(4)
 
 
 def get_status(cluster: Cluster) -> dict[str, Any]:
