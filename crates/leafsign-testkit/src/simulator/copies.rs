@@ -82,7 +82,7 @@ impl World {
             }
             NodeId::Store(index) => {
                 self.replace_objects(index, self.snapshots[snapshot].stores[index].clone());
-                self.record_store_rollback(index, false);
+                self.record_store_rollback(index, self.snapshots[snapshot].taken_at_ms, false);
             }
             NodeId::Replica(slot) | NodeId::ReplicaCopy(slot) => {
                 let seed = self.rng.u64(..);
@@ -106,7 +106,8 @@ impl World {
         let mut objects = self.snapshots[snapshot].stores[ROLLED_BACK_STORE_INDEX].clone();
         objects.retain(|name, _| has_record || *name != ObjectName::Record);
         self.replace_objects(ROLLED_BACK_STORE_INDEX, objects);
-        self.record_store_rollback(ROLLED_BACK_STORE_INDEX, true);
+        let snapshot_ms = self.snapshots[snapshot].taken_at_ms;
+        self.record_store_rollback(ROLLED_BACK_STORE_INDEX, snapshot_ms, true);
     }
 
     /// Call it when a duplicated request has created an object of an emptied store a second time.
@@ -116,16 +117,19 @@ impl World {
         let is_tolerated = !self.checker.stores.has_held_most_heads(store_index)
             && (causes.is_rollback_tolerated || causes.store_rollback_ms.is_none());
         self.checker.stores.reload_store(self.now_ms, store_index, &self.stores[store_index]);
-        self.record_store_rollback(store_index, is_tolerated);
+        // The duplicated request can have any age.
+        self.record_store_rollback(store_index, 0, is_tolerated);
     }
 
-    fn record_store_rollback(&mut self, store_index: usize, is_tolerated: bool) {
+    fn record_store_rollback(&mut self, store_index: usize, snapshot_ms: u64, is_tolerated: bool) {
         self.checker.stores.record_rollback(&self.stores[store_index]);
         let are_stores_lost = !is_tolerated || self.find_live_store_set().is_none();
         let causes = &mut self.checker.causes;
         causes.are_stores_lost |= are_stores_lost;
         (causes.store_rollback_ms, causes.is_rollback_tolerated) =
             (Some(self.now_ms), is_tolerated);
+        causes.oldest_store_snapshot_ms =
+            Some(snapshot_ms.min(causes.oldest_store_snapshot_ms.unwrap_or(u64::MAX)));
         causes.rolled_back_generation = Some(causes.highest_generation);
         causes.has_damaged_majority = true;
     }

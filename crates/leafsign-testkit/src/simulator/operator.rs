@@ -2,6 +2,7 @@
 //!
 //! While the stores are intact no answer may reuse a leaf, so a careless operator gives random ones.
 
+use leafsign_ledger::ReplicaError;
 use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_ledger::storage::MemoryFileSystem;
 use leafsign_protocol::admin::{AdminRequest, TeamSpec};
@@ -29,6 +30,12 @@ const RETRY_INTERVAL_MS: u64 = 200;
 const MAX_BACKUP_COUNT: usize = 8;
 /// Leaves numbers for the recoveries that are needed.
 const MAX_CARELESS_GENERATION: u8 = 12;
+
+/// Returns the generation of which the refusal `cause` says that it has used no leaf.
+fn parse_unused_generation(cause: &str) -> Option<u8> {
+    let (prefix, _) = cause.split_once(", which has used no leaf yet")?;
+    Some(prefix.rsplit(' ').next()?.parse().expect("the refusal names a generation"))
+}
 
 impl World {
     /// Sends later commands to the copies' side of a split, or to the originals'.
@@ -75,9 +82,14 @@ impl World {
             };
             backup.append_archive(&records).expect("a replica returns whole records");
         }
+        let cluster_version = self.checker.history.get_outline(checkpoint.mark).cluster_version;
         let slices = match backup.select_slices(&checkpoint) {
             // A simulated later release has a cluster version that this build's backups do not decode.
-            Err(leafsign_ledger::ReplicaError::UnsupportedVersion { .. }) => Vec::new(),
+            Err(ReplicaError::UnsupportedVersion { found, supported: CLUSTER_VERSION })
+                if found == cluster_version && found > CLUSTER_VERSION =>
+            {
+                Vec::new()
+            }
             result => result.expect("the state decodes"),
         };
         for (slice, request) in slices {
@@ -143,8 +155,17 @@ impl World {
             self.operator.refused_generation = request.generation.0;
         }
         // The simulated operator cannot rule out that the stores were rolled back.
-        if matches!(&reply, Err(OperatorError::Refused(cause)) if cause.contains("used no leaf yet"))
+        if let Err(OperatorError::Refused(cause)) = &reply
+            && let Some(generation) = parse_unused_generation(cause)
         {
+            let is_justified = request.stores == StoresAssertion::Lost
+                && !request.take_over
+                && generation < request.generation.0
+                && generation <= self.checker.causes.highest_generation
+                && self.checker.may_appear_unused(generation);
+            ensure(is_justified, Property::Progress, || {
+                format!("generation {} is refused without a cause: {cause}", request.generation.0)
+            })?;
             self.checker.count_event("skipped_unused_generations");
             return self.prepare_restore(RestoreRequest { take_over: true, ..request });
         }

@@ -54,6 +54,7 @@ impl Checker {
                             self.recovery_leaves.get(key.name.as_str()).copied(),
                         )
                         .expect("the ledger accepts only valid recovery_leaves"),
+                        created_generation: generation,
                         is_from_version_4: self.history.get_outline(mark).cluster_version < 5,
                         imported_end: (self.first_unused_leaves.get(&key.public_key))
                             .map_or(0, |leaf| leaf.next_multiple_of(tree_len)),
@@ -180,11 +181,8 @@ impl Checker {
                 Decision::Seal { suspect_keys, description, .. } => {
                     self.check_seal(mark, !suspect_keys.is_empty(), &description)?
                 }
-                Decision::SuspectKeys { description, .. } => {
-                    let has_rollback = self.causes.rolled_back_generation.is_some();
-                    ensure(has_rollback, Property::Progress, || {
-                        format!("without a cause: {description}")
-                    })?
+                Decision::SuspectKeys { lost_mark, suspect_keys, description } => {
+                    self.check_suspect_keys(mark, lost_mark, &suspect_keys, &description)?
                 }
                 _ => {}
             }

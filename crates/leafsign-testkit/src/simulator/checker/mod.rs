@@ -7,7 +7,7 @@
 //! | `final_refusals` | that a refused request spends no leaf later (I11) |
 //! | `log` | entries, commits, cold starts and seals |
 //! | `refusals` | that a frozen or exhausted key has a cause |
-//! | `rollbacks` | which conflicts an unreported rollback of the stores explains |
+//! | `rollbacks` | which conflicts an unreported rollback of the stores explains, and which suspect keys |
 //! | `stores` | every write of a head or a record |
 
 mod answers;
@@ -102,6 +102,8 @@ pub struct Causes {
     pub has_damaged_majority: bool,
     /// When a store was last rolled back.
     pub store_rollback_ms: Option<u64>,
+    /// The time of the oldest contents that a store was rolled back to.
+    pub oldest_store_snapshot_ms: Option<u64>,
     /// Only one store was rolled back, which never held most heads (H10).
     pub is_rollback_tolerated: bool,
     /// A majority of the stores was emptied or rolled back, and is not repaired yet.
@@ -118,6 +120,8 @@ struct KeyRecord {
     name: String,
     params: KeyParams,
     sectors: Sectors,
+    /// The generation of the first entry that has created or imported it.
+    created_generation: u8,
     /// Whether it was created before the sectors, so that a generation can find it without any.
     is_from_version_4: bool,
     /// The end of the leaves whose top leaf the former signer of an imported key has used.
@@ -179,6 +183,13 @@ impl Checker {
 
     pub fn has_logged_generation(&self, generation: u8) -> bool {
         self.logged_generations.contains(&generation)
+    }
+
+    /// Returns whether the stores may show that `generation` has used no leaf.
+    pub fn may_appear_unused(&self, generation: u8) -> bool {
+        let mut leases = self.keys.values().flat_map(|key| &key.leases);
+        self.causes.rolled_back_generation >= Some(generation)
+            || leases.all(|(mark, _)| get_generation(*mark) != generation)
     }
 
     pub fn count_event(&mut self, name: &str) {

@@ -4,9 +4,11 @@
 //! that lacks the branch. It exempts no leaf that two generations use. The run continues, and every other
 //! conflict is a violation.
 
+use leafsign_ledger::state::{Decision, KeyIndex};
 use leafsign_protocol::Mark;
 
 use super::{Checker, get_generation};
+use crate::simulator::report::{Property, Violation, ensure};
 
 /// The entries from `first` on that were logged by `lost_at_ms`.
 #[derive(Clone, Copy)]
@@ -71,6 +73,50 @@ impl Checker {
             self.count_event("exemption.UnreportedStoreRollback");
         }
         None
+    }
+
+    /// Checks that the entry `mark` freezes `suspect_keys` once, only keys of earlier generations, and
+    /// only for an entry of such a generation that a rollback has taken from the stores (R7).
+    pub(super) fn check_suspect_keys(
+        &mut self,
+        mark: Mark,
+        lost_mark: Mark,
+        suspect_keys: &[KeyIndex],
+        description: &str,
+    ) -> Result<(), Violation> {
+        self.count_event("suspect_keys_from_unread_stores");
+        let (history, generation) = (&self.history, get_generation(mark));
+        // A `lost_mark` in a gap of the record has no hash.
+        let mut marks = history.list_marks_at(lost_mark.position.index);
+        let has_cause = self.causes.may_fork
+            && get_generation(lost_mark) < generation
+            && marks.any(|it| it.position == lost_mark.position && self.may_be_rolled_back(it));
+        ensure(has_cause, Property::Progress, || format!("without a cause: {description}"))?;
+
+        let is_repetition = |decision: &Decision| matches!(decision, Decision::SuspectKeys { lost_mark: other, .. } if *other >= lost_mark);
+        let parent = history.get_entry(mark).parent;
+        let mut earlier = parent.into_iter().flat_map(|it| history.list_decisions_backward(it));
+        ensure(!earlier.any(|(_, decision)| is_repetition(decision)), Property::Progress, || {
+            format!("a second time: {description}")
+        })?;
+
+        let public_keys = &history.get_outline(mark).public_keys;
+        suspect_keys.iter().map(|it| &self.keys[&public_keys[it.0 as usize]]).try_for_each(|key| {
+            ensure(key.created_generation < generation, Property::Progress, || {
+                format!("key {} is of generation {generation}, but: {description}", key.name)
+            })
+        })
+    }
+
+    /// Returns whether a rollback can have left the stores with a history that lacks `mark`. The stores of
+    /// later generations are intact, and each snapshot has the commits from before it.
+    fn may_be_rolled_back(&self, mark: Mark) -> bool {
+        let committed_at_ms = self.history.get_entry(mark).committed_at_ms.unwrap_or(u64::MAX);
+        let is_beside_lost_branch =
+            || self.lost_branches.iter().any(|it| self.is_lost_in_rollback(it.first, mark));
+        self.causes.rolled_back_generation >= Some(get_generation(mark))
+            && self.causes.oldest_store_snapshot_ms.is_some_and(|it| it <= committed_at_ms)
+            && (self.precedes_store_rollback(mark) || is_beside_lost_branch())
     }
 
     /// A snapshot can be on a branch that an earlier rollback has lost, so this takes every committed
