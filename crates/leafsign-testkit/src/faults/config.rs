@@ -48,6 +48,10 @@ pub struct RunConfig {
     /// binary of 0.4.0 ignores it
     #[arg(long, default_value_t = 0)]
     pub prebuilt_seconds: u64,
+    /// With --prebuilt-seconds, start the load only once the nodes have also built the margin and
+    /// checked the trees. Without it, the first faults overlap that work
+    #[arg(long = "wait-until-idle")]
+    pub waits_until_idle: bool,
     /// Keep the whole signature of one request in this many
     #[arg(long, default_value_t = 200)]
     pub keep_every: u64,
@@ -80,6 +84,7 @@ impl RunConfig {
             traffic: TrafficOptions::MINIMAL,
             new_connection_share: 0.0,
             prebuilt_seconds: 0,
+            waits_until_idle: false,
             keep_every: 1,
             ledger_toml: String::new(),
             stores: StoreKind::Directory,

@@ -12,6 +12,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The cluster is idle once its nodes use no more than this for one period.
 const MAX_IDLE_CORES: f64 = 0.7;
 const IDLE_PERIOD: Duration = Duration::from_secs(2);
+/// The longest time without a newly built leaf, before the announced ones are complete.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// The nodes must be idle this long after the announced leaves, plus the time that those took.
+const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl FaultRun {
     pub(super) fn announce_leaves(&self, key_name: &str, leaf_count: u64) {
@@ -41,17 +45,9 @@ impl FaultRun {
             self.announce_leaves(&key.name, leaf_count as u64);
         }
         let started_at = Instant::now();
-        while self.list_keys().iter().any(|key| key.built_leaves < key.prebuilt_leaves) {
-            std::thread::sleep(POLL_INTERVAL);
-        }
-        // A margin for the lookahead follows, and then the leader's checks.
-        let read_total = || self.read_cpu_seconds().iter().sum::<f64>();
-        let mut cpu_seconds = 0.0;
-        while std::mem::replace(&mut cpu_seconds, read_total())
-            + MAX_IDLE_CORES * IDLE_PERIOD.as_secs_f64()
-            < cpu_seconds
-        {
-            std::thread::sleep(IDLE_PERIOD);
+        self.wait_for_announced_leaves();
+        if config.waits_until_idle {
+            self.wait_until_idle(MIN_IDLE_TIMEOUT + started_at.elapsed());
         }
         let built_count: u64 = self.list_keys().iter().map(|key| key.built_leaves).sum();
         let (seconds, [replica_seconds, signer_seconds]) =
@@ -60,5 +56,42 @@ impl FaultRun {
             "{built_count} leaves are built in advance, after {seconds:.0} s; CPU seconds so far: replicas \
              {replica_seconds:.0}, signers {signer_seconds:.0}"
         );
+    }
+
+    fn wait_for_announced_leaves(&self) {
+        let (mut built_count, mut advanced_at) = (0, Instant::now());
+        loop {
+            let keys = self.list_keys();
+            if keys.iter().all(|key| key.built_leaves >= key.prebuilt_leaves) {
+                return;
+            }
+            let count: u64 = keys.iter().map(|key| key.built_leaves).sum();
+            if count > built_count {
+                (built_count, advanced_at) = (count, Instant::now());
+            }
+            assert!(
+                advanced_at.elapsed() < STALL_TIMEOUT,
+                "the keys have had {built_count} built leaves for {STALL_TIMEOUT:?}"
+            );
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// A margin for the lookahead follows the announced leaves, and then the leader's checks.
+    fn wait_until_idle(&self, timeout: Duration) {
+        let (read_total, started_at) =
+            (|| self.read_cpu_seconds().iter().sum::<f64>(), Instant::now());
+        loop {
+            let cpu_seconds = read_total();
+            std::thread::sleep(IDLE_PERIOD);
+            let core_count = (read_total() - cpu_seconds) / IDLE_PERIOD.as_secs_f64();
+            if core_count <= MAX_IDLE_CORES {
+                return;
+            }
+            assert!(
+                started_at.elapsed() < timeout,
+                "the nodes use {core_count:.1} cores after {timeout:?}, expected at most {MAX_IDLE_CORES}"
+            );
+        }
     }
 }
