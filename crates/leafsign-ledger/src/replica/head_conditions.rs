@@ -47,10 +47,11 @@ pub fn has_later_stores(peer: &PeerStatus, header: &Header, set_number: u64) -> 
             || peer.head.0.is_some_and(|head| head.set_number > set_number))
 }
 
-/// Returns whether the peers of `voting_slots` can commit while this replica transfers its head. One or
-/// two replicas never can, so they pause for the transfer.
-pub fn can_spare_vote(voter_slots: SlotSet, voting_slots: impl Iterator<Item = Slot>) -> bool {
-    voter_slots.len() <= 2 || voter_slots.has_majority(voting_slots)
+/// Returns whether the answering `peers` can commit while this replica transfers its head. One or two
+/// replicas never can, so they pause for the transfer.
+pub fn can_spare_vote(now: Duration, voter_slots: SlotSet, peers: &Peers) -> bool {
+    let voting_peers = peers.list_answering(now).filter(|peer| peer.is_voting());
+    voter_slots.len() <= 2 || voter_slots.has_majority(voting_peers.map(|peer| peer.get_slot()))
 }
 
 /// Returns whether the sender of `status` votes with a head in the store that `layout` gives it.
@@ -140,10 +141,21 @@ mod tests {
 
     #[test]
     fn spares_a_vote_only_beside_a_ready_majority_or_with_at_most_two_voters() {
-        let can_spare = |voter_count, ready: [bool; 2]| {
-            let slots = (1..).map(Slot).zip(ready).filter(|(_, is_ready)| *is_ready);
-            can_spare_vote(SlotSet::from_count(voter_count), slots.map(|(slot, _)| slot))
+        let create_peer_report = |slot, is_ready| {
+            create_report(&PeerStatus { is_ready, ..create_voter_status(create_head(slot, None)) })
         };
+        let can_spare_beside = |voter_count, reports: [_; 2]| {
+            can_spare_vote(Duration::ZERO, SlotSet::from_count(voter_count), &create_peers(reports))
+        };
+        let can_spare = |voter_count, [first, second]: [bool; 2]| {
+            can_spare_beside(
+                voter_count,
+                [create_peer_report(1, first), create_peer_report(2, second)],
+            )
+        };
+        let mut standby_report = create_peer_report(2, false);
+        standby_report.details.0.is_standby = true;
+        assert!(can_spare_beside(3, [create_peer_report(1, true), standby_report]));
         assert!(can_spare(3, [true, true]) && can_spare(2, [false, false]));
         assert!(!can_spare(3, [true, false]) && !can_spare(4, [true, true]));
     }

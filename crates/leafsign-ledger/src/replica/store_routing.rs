@@ -136,11 +136,9 @@ impl Replica {
 
     /// Returns whether this replica's head must move, and the group can commit without it meanwhile.
     fn has_spare_vote(&self) -> bool {
-        let voting_peers =
-            self.peers.list_answering(self.now.monotonic).filter(|peer| peer.is_voting());
         self.stores.is_head_moving()
             && self.is_committing()
-            && can_spare_vote(self.get_voter_slots(), voting_peers.map(|peer| peer.get_slot()))
+            && can_spare_vote(self.now.monotonic, self.get_voter_slots(), &self.peers)
     }
 
     fn route_head_event(&mut self, event: Option<HeadEvent>) {

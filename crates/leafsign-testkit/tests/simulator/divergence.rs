@@ -329,6 +329,26 @@ fn reads_the_sealed_stores_after_a_restore_and_suspects_no_later_key() {
     assert_eq!(list_suspect_names(&statuses), [MAIN_KEY, IDLE_KEY, UNUSED_KEY]);
 }
 
+/// The returning stores stop neither the new generation, nor refuse a leaf to a key that it has created.
+#[test]
+fn keeps_signing_with_a_later_key_while_the_sealed_stores_return() {
+    let statuses = run_to_result(|world| {
+        return_sealed_stores(world, |world| {
+            create_key(world, "later", "h10w2/h5w2")?;
+            sign(world, "later")?;
+            world.end_faults();
+            let end_ms = world.now_ms + 15_000;
+            while world.now_ms < end_ms {
+                sign(world, "later")?;
+                world.run_for(50)?;
+            }
+            assert!(get_key_status(world, MAIN_KEY)?.reuse_suspected, "no store has returned");
+            Ok(())
+        })
+    });
+    assert_eq!(list_suspect_names(&statuses), [MAIN_KEY, IDLE_KEY, UNUSED_KEY]);
+}
+
 /// No node has sealed the ledger, but the backup ends in the gap of the old stores' first election.
 #[test]
 fn suspects_the_keys_once_stores_return_that_have_jumped_over_the_data() {

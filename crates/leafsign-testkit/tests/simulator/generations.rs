@@ -4,7 +4,9 @@
 
 use leafsign_ledger::reservations::ObjectName;
 use leafsign_protocol::mutants::Mutant;
-use leafsign_protocol::operator::{OperatorRequest, RestoreRequest, StoreState, StoresAssertion};
+use leafsign_protocol::operator::{
+    OperatorReply, OperatorRequest, RestoreRequest, StoreState, StoresAssertion,
+};
 use leafsign_protocol::{Appended, ErrorCode};
 use leafsign_testkit::simulator::{
     Answer, CopySource, Cut, Fault, MAIN_KEY, NodeId, Property, SecondCluster, Settings, World,
@@ -414,17 +416,20 @@ fn refuses_a_refill_right_after_the_loss_of_most_records() {
         // The request arrives before the leader reads this record again.
         world.delete_object(NodeId::Store(1), ObjectName::Record);
         let first_reply = world.call_coordinator(create_refill_request(false))?.1;
+        // `list_statuses` has those of the simulator's last poll, which can precede the reply.
+        let leader = world.find_leader().expect("a replica leads");
+        let reply = world.call_replica(leader, OperatorRequest::GetStatus)?;
+        let Ok(OperatorReply::Status(status)) = reply else { panic!("no status: {reply:?}") };
+        let states = Vec::from_iter(status.stores.iter().map(|store| store.state));
         // Every replica must have applied the refusal before the next command.
         world.run_for(100)?;
-        let shows_empty_store = (world.list_statuses().flat_map(|status| &status.stores))
-            .any(|store| store.state == StoreState::Empty);
         assert_refused(world.call_coordinator(create_refill_request(false))?.1, "--generation");
         world.inject_fault(Fault::EraseDisks(world.list_stores()));
         kill(world, world.list_nodes(), 100);
         wait_for_seal(world)?;
         start_generation(world)?;
         sign(world, MAIN_KEY)?;
-        assert!(shows_empty_store, "the status hides the loss of most records");
+        assert_eq!(states, [StoreState::Empty, StoreState::Empty, StoreState::Current]);
         assert_refused(first_reply, "--generation");
         Ok(())
     });

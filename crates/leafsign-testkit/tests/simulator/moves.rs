@@ -309,6 +309,28 @@ fn names_the_coordinator_s_store_if_the_other_replicas_are_no_majority() {
     });
 }
 
+#[test]
+fn names_the_coordinator_s_store_if_it_refuses_the_placeholders_too() {
+    assert_passes(&create_settings(), |world| {
+        lose_disks_during_move(world)?;
+        refuse_writes(world, vec![3], FAULT_DURATION_MS);
+        kill(world, vec![NodeId::Replica(Slot(2))], FAULT_DURATION_MS);
+        world.run_for(6000)?;
+        let mut request = world.create_restore_request();
+        request.abandoned_replicas.0.push(Slot(2).to_string());
+        let request = OperatorRequest::PrepareRestore(request);
+        // The first reply is about the claims that its own repeated attempts have left.
+        for expected in ["has claimed the stores", "cannot claim its head"] {
+            let reply = world.repeat_request(Slot(0), request.clone())?;
+            let cause = reply.expect_err("slot 0 has no head").to_string();
+            assert!(cause.contains(expected) && cause.contains("store-3"), "{cause}");
+            world.run_for(200)?;
+        }
+        world.end_faults();
+        recover_restored(world).map(drop)
+    });
+}
+
 /// Only the coordinator has the backup, and its store returns before, during or after the copies.
 #[test]
 fn restores_while_the_coordinator_s_store_is_down() {

@@ -297,8 +297,7 @@ fn replays_a_binding_that_the_index_lists_at_the_offset_of_another() {
 }
 
 /// The receiver holds the record beyond its confirmed checkpoint, and so compares it with the source's.
-#[test]
-fn keeps_its_disk_if_the_source_of_a_catch_up_has_a_misplaced_binding() {
+fn assert_disk_is_kept_beside_a_misplaced_binding<const BACKUP_RANK: usize>() {
     let mut settings = Settings { log_retention_len: 0, ..create_prefix_settings() };
     settings.timing.checkpoint_interval_ms = 60_000;
     assert_counted("catch_ups", &settings, |world| {
@@ -307,7 +306,7 @@ fn keeps_its_disk_if_the_source_of_a_catch_up_has_a_misplaced_binding() {
         isolate(world, vec![NodeId::Replica(slots[2])], 8000);
         world.run_for(2000)?;
         sign(world, MAIN_KEY)?;
-        assert!(world.take_backup_from(slots[0])?, "the backup did not finish");
+        assert!(world.take_backup_from(slots[BACKUP_RANK])?, "the backup did not finish");
         for &slot in &slots[..2] {
             world.misplace_binding(slot, 3).unwrap();
             world.rebuild_archive_indexes(slot);
@@ -319,6 +318,13 @@ fn keeps_its_disk_if_the_source_of_a_catch_up_has_a_misplaced_binding() {
         world.forget_sign_requests();
         Ok(())
     });
+}
+
+#[test]
+fn keeps_its_disk_if_the_source_of_a_catch_up_has_a_misplaced_binding() {
+    // The third replica is isolated during the backup.
+    assert_disk_is_kept_beside_a_misplaced_binding::<0>();
+    assert_disk_is_kept_beside_a_misplaced_binding::<1>();
 }
 
 /// The case of seed 800060351 on release 0.5.0: the simulator's image lacked the hashes that were not saved yet.

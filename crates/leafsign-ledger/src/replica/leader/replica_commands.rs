@@ -282,12 +282,12 @@ mod tests {
     const URLS: [&str; 3] = ["file:///a", "file:///b", "file:///c"];
 
     /// Slot 3 is removed, and slot 4 is the last one. `edit` changes a view in which all others vote.
-    /// Returns whether the change is logged.
+    /// Returns the change that is logged.
     fn plan_change_beside(
         ready_slots: SlotSet,
         change: ReplicaChange,
         edit: fn(&mut ChangeView<'_>),
-    ) -> Result<bool, String> {
+    ) -> Result<Option<LoggedChange>, String> {
         let slots = SlotSet::from_count(5).without_slot(Slot(3));
         let layout = StoreLayout::new(&URLS.map(String::from), &[0, 1, 2, 0, 0], slots);
         let placement = &StorePlacement { layout, ..StorePlacement::default() };
@@ -301,10 +301,13 @@ mod tests {
             has_version_6: true,
         };
         edit(&mut view);
-        Ok(view.plan_change(&change, None)?.is_some())
+        view.plan_change(&change, None)
     }
 
-    fn plan_change(change: ReplicaChange, edit: fn(&mut ChangeView<'_>)) -> Result<bool, String> {
+    fn plan_change(
+        change: ReplicaChange,
+        edit: fn(&mut ChangeView<'_>),
+    ) -> Result<Option<LoggedChange>, String> {
         plan_change_beside(SlotSet::from_count(5), change, edit)
     }
 
@@ -322,18 +325,19 @@ mod tests {
 
     #[test]
     fn repeated_change_has_no_effect() {
-        assert_eq!(plan_change(create_addition(4), |_| {}), Ok(false));
-        assert_eq!(plan_change(create_removal(3), |_| {}), Ok(false));
+        assert_eq!(plan_change(create_addition(4), |_| {}), Ok(None));
+        assert_eq!(plan_change(create_removal(3), |_| {}), Ok(None));
         assert_eq!(
             plan_change(create_removal(4), |view| view.leaving_slot = Some(Slot(4))),
-            Ok(false)
+            Ok(None)
         );
     }
 
     #[test]
     fn never_uses_a_slot_again() {
         assert!(plan_change(create_addition(3), |_| {}).unwrap_err().contains("never used again"));
-        assert_eq!(plan_change(create_addition(5), |_| {}), Ok(true));
+        let addition = LoggedChange::Addition { slot: Slot(5), head_url: URLS[1].into() };
+        assert_eq!(plan_change(create_addition(5), |_| {}), Ok(Some(addition)));
     }
 
     #[test]
@@ -346,7 +350,10 @@ mod tests {
                 Err("the change of ledger-4 is unfinished".into())
             );
         }
-        assert_eq!(plan_change(create_removal(4), start_addition), Ok(true));
+        assert_eq!(
+            plan_change(create_removal(4), start_addition),
+            Ok(Some(LoggedChange::Removal(Slot(4))))
+        );
     }
 
     #[test]
@@ -354,19 +361,22 @@ mod tests {
         let remove =
             |slot| plan_change_beside(SlotSet::from_count(2), create_removal(slot), |_| {});
         assert!(remove(0).unwrap_err().contains("majority"));
-        assert_eq!(remove(4), Ok(true));
+        assert_eq!(remove(4), Ok(Some(LoggedChange::Removal(Slot(4)))));
     }
 
     #[test]
     fn cancels_a_removal_only_before_its_joint_entry() {
         let cancel = |edit| plan_change(ReplicaChange::Cancel, edit);
-        assert_eq!(cancel(|_| {}), Ok(false));
-        assert_eq!(cancel(|view| view.leaving_slot = Some(Slot(4))), Ok(true));
+        assert_eq!(cancel(|_| {}), Ok(None));
+        assert_eq!(
+            cancel(|view| view.leaving_slot = Some(Slot(4))),
+            Ok(Some(LoggedChange::CancelledRemoval(Slot(4))))
+        );
         let is_joint =
             cancel(|view| (view.leaving_slot, view.are_voters_stable) = (Some(Slot(4)), false));
         let is_removed = cancel(|view| {
             (view.leaving_slot, view.voter_slots) = (Some(Slot(4)), SlotSet::from_count(3))
         });
-        assert_eq!([is_joint, is_removed], [Ok(false), Ok(false)]);
+        assert_eq!([is_joint, is_removed], [Ok(None), Ok(None)]);
     }
 }

@@ -335,6 +335,7 @@ struct ArchiveModel {
     /// Each with the end of its record.
     bindings: Vec<(u64, BindingRecord)>,
     checkpoint_len: u64,
+    builds_filters_in_advance: bool,
 }
 
 impl ArchiveModel {
@@ -355,7 +356,10 @@ impl ArchiveModel {
             }
             3..=4 => archive.flush()?,
             5 => _ = archive.append_blob(0, &vec![0; rng.usize(..10_000)])?,
-            6 => archive.review_filters([rng.u64(..4)], partitions::list_peak_rates)?,
+            6 if self.builds_filters_in_advance => {
+                archive.review_filters([rng.u64(..4)], partitions::list_peak_rates)?
+            }
+            6 => archive.review_filters([rng.u64(..4)], Vec::new)?,
             _ => {
                 for _ in 0..rng.u8(..60) {
                     let binding = create_binding(rng.u64(..Self::REQUEST_COUNT), rng.u64(..));
@@ -392,9 +396,19 @@ impl ArchiveModel {
 
 /// Compares lookups with a model, after random operations, faults and restarts.
 fn check_random_crashes(seed: u64, open: impl Fn(&MemoryFileSystem, u64) -> Result<Archive>) {
+    for builds_filters_in_advance in [false, true] {
+        let model = ArchiveModel { builds_filters_in_advance, ..ArchiveModel::default() };
+        run_random_crashes(seed, model, &open);
+    }
+}
+
+fn run_random_crashes(
+    seed: u64,
+    mut model: ArchiveModel,
+    open: impl Fn(&MemoryFileSystem, u64) -> Result<Archive>,
+) {
     let rng = &mut Rng::with_seed(seed);
     let disk = MemoryFileSystem::new();
-    let mut model = ArchiveModel::default();
     let mut archive = open(&disk, 0).unwrap();
     for _ in 0..4 {
         (0..rng.u8(..30)).for_each(|_| model.run_random_operation(&mut archive, rng).unwrap());

@@ -19,6 +19,8 @@ struct Replica {
     archive: Archive,
     /// The length at which a restart opens the archive.
     saved_len: u64,
+    /// Whether it may ask for excerpts, which a backup or an earlier release does not supply.
+    allows_excerpts: bool,
 }
 
 impl Replica {
@@ -27,7 +29,7 @@ impl Replica {
         let options = StorageOptions { hash_seed: [seed; 16], ..create_small_options(1 << 20) };
         let disk = MemoryFileSystem::new();
         let archive = open_partitioned(&disk, &options, 0).unwrap();
-        Self { disk, options, archive, saved_len: 0 }
+        Self { disk, options, archive, saved_len: 0, allows_excerpts: true }
     }
 
     fn create_full(seed: u8) -> Self {
@@ -65,6 +67,8 @@ impl Replica {
         mut answer: impl FnMut(&HistoryRequest) -> Option<Vec<u8>>,
     ) -> Result<usize> {
         let reader = self.archive.create_reader();
+        let allows_excerpts = limits.allows_excerpts && self.allows_excerpts;
+        let limits = FetchLimits { allows_excerpts, ..limits };
         let fetches = reader.take_fetches(limits, || Some((Mark::default(), self.saved_len)));
         let results = Vec::from_iter(fetches.into_iter().map(|fetch| FetchResult {
             reply: answer(&fetch.request).map(|bytes| (Slot(0), bytes.into())),
@@ -135,7 +139,7 @@ fn completed_copy_keeps_no_checksum_of_the_records_in_its_gap() {
     replace_file(&replica.disk, "archive-checksums", &checksums);
     replica.restart().unwrap();
 
-    let Replica { disk, options, archive, saved_len } = replica;
+    let Replica { disk, options, archive, saved_len, .. } = replica;
     archive
         .complete_partial_copy(&[RecordSource { file_system: share_disk(&source.disk), len }])
         .unwrap();
@@ -145,8 +149,7 @@ fn completed_copy_keeps_no_checksum_of_the_records_in_its_gap() {
     }
 }
 
-#[test]
-fn completed_copy_keeps_the_records_of_an_unfinished_segment() {
+fn assert_completion_keeps_an_unfinished_segment(restarts: bool) {
     let mut source = Replica::create_empty(1);
     source.archive.set_history_hash(Some(*b"hash"));
     source.append_bindings(0..COUNT);
@@ -155,12 +158,24 @@ fn completed_copy_keeps_the_records_of_an_unfinished_segment() {
     replica.fetch_from(&source, FetchLimits { background_len: 1500, ..DEMANDS_ONLY }).unwrap();
     let sparse_name = list_files(&replica.disk, "archive-remote-segment-").remove(0);
     let fetched = read_file(&replica.disk, &sparse_name);
-    replica.restart().unwrap();
+    if restarts {
+        replica.restart().unwrap();
+    }
 
     let Replica { disk, archive, .. } = replica;
     archive.complete_partial_copy(&[]).unwrap();
     let segment = read_file(&disk, &sparse_name.replace("remote-segment-", ""));
     assert!(segment[500..1000] == fetched[500..1000]);
+}
+
+#[test]
+fn completed_copy_keeps_the_records_of_an_unfinished_segment() {
+    assert_completion_keeps_an_unfinished_segment(false);
+}
+
+#[test]
+fn completed_copy_keeps_the_records_of_an_unfinished_segment_after_a_restart() {
+    assert_completion_keeps_an_unfinished_segment(true);
 }
 
 #[test]
@@ -170,7 +185,7 @@ fn repeated_completion_counts_the_placeholders_of_an_interrupted_one() {
     source.append_bindings(0..COUNT);
     let mut max_segment_count = 0;
     for operation_count in (0..).step_by(3) {
-        let Replica { disk, options, archive, saved_len } = Replica::create_partial(&source);
+        let Replica { disk, options, archive, saved_len, .. } = Replica::create_partial(&source);
         let expected_len = archive.plan_completion(&[]).unwrap().missing_len;
         disk.set_operation_limit(Some(operation_count));
         _ = archive.complete_partial_copy(&[]);
@@ -463,38 +478,54 @@ fn finds_no_old_request_absent_in_an_altered_excerpt() {
     assert!(altered_count > 20, "{altered_count} excerpts were altered");
 }
 
+fn finish_through_random_faults(seed: u64, allows_excerpts: bool, reviews_filters: bool) {
+    let mut rng = Rng::with_seed(seed);
+    let mut sources = [1, 2].map(Replica::create_full);
+    let (mut replica, mut index, mut count) = (Replica::create_partial(&sources[0]), 0, COUNT);
+    replica.allows_excerpts = allows_excerpts;
+    for _ in 0..60 {
+        if reviews_filters && rng.u8(..10) == 0 {
+            replica.archive.review_filters([], list_peak_rates).unwrap();
+        }
+        let source = &sources[index];
+        match rng.u8(..10) {
+            0 => index = 1 - index,
+            1 | 2 => {
+                inject_fault(&replica.disk, &mut rng);
+                _ = (0..5).try_for_each(|_| replica.fetch_from(source, WITH_BACKGROUND).map(drop));
+                restart_machine(&replica.disk, &mut rng);
+                replica.restart().unwrap();
+            }
+            3 => {
+                let numbers = count..count + rng.u64(..60);
+                count = numbers.end;
+                sources
+                    .iter_mut()
+                    .chain([&mut replica])
+                    .for_each(|it| it.append_bindings(numbers.clone()));
+            }
+            4..7 => _ = replica.fetch_from(source, WITH_BACKGROUND).unwrap(),
+            _ => replica.check_number(source, rng.u64(..count + 300)),
+        }
+    }
+    replica.finish_copy(&sources[index]);
+    restart_machine(&replica.disk, &mut rng);
+    replica.restart().unwrap();
+    assert!(!replica.is_partial());
+    check_bindings(&replica.archive, count, 7);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(24))]
 
     #[test]
     fn finishes_through_crashes_merges_and_changes_of_the_source(seed: u64) {
-        let mut rng = Rng::with_seed(seed);
-        let mut sources = [1, 2].map(Replica::create_full);
-        let (mut replica, mut index, mut count) = (Replica::create_partial(&sources[0]), 0, COUNT);
-        for _ in 0..60 {
-            let source = &sources[index];
-            match rng.u8(..10) {
-                0 => index = 1 - index,
-                1 | 2 => {
-                    inject_fault(&replica.disk, &mut rng);
-                    _ = (0..5).try_for_each(|_| replica.fetch_from(source, WITH_BACKGROUND).map(drop));
-                    restart_machine(&replica.disk, &mut rng);
-                    replica.restart().unwrap();
-                }
-                3 => {
-                    let numbers = count..count + rng.u64(..60);
-                    count = numbers.end;
-                    sources.iter_mut().chain([&mut replica]).for_each(|it| it.append_bindings(numbers.clone()));
-                }
-                4 => replica.archive.review_filters([], list_peak_rates).unwrap(),
-                5..7 => _ = replica.fetch_from(source, WITH_BACKGROUND).unwrap(),
-                _ => replica.check_number(source, rng.u64(..count + 300)),
-            }
-        }
-        replica.finish_copy(&sources[index]);
-        restart_machine(&replica.disk, &mut rng);
-        replica.restart().unwrap();
-        prop_assert!(!replica.is_partial());
-        check_bindings(&replica.archive, count, 7);
+        finish_through_random_faults(seed, false, false);
+    }
+
+    #[test]
+    fn finishes_through_crashes_with_excerpts_and_filters(seed: u64, allows_excerpts: bool) {
+        finish_through_random_faults(seed, true, false);
+        finish_through_random_faults(seed, allows_excerpts, true);
     }
 }

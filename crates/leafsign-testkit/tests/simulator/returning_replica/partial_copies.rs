@@ -5,6 +5,7 @@ mod standby;
 use leafsign_protocol::Slot;
 use leafsign_protocol::mutants::Mutant;
 use leafsign_protocol::operator::{OperatorRequest, ReplicaStatus, Role};
+use leafsign_protocol::signer::Readiness;
 use leafsign_testkit::simulator::{
     Answer, Fault, MAIN_KEY, NodeId, Property, Request, SeedRunner, Settings, StalledWorkers, Stop,
     World, run_partial_seed, run_scenario,
@@ -307,7 +308,18 @@ fn completes_a_partial_copy_from_a_recent_snapshot() {
             world.complete_partial_copy(partial, &[(0, full)], false).unwrap().missing_len,
             0
         );
-        world.run_for(5000)?;
+        // While the rate is limited, the others vote and leave the signers to the completed copy.
+        let has_recovered = |world: &World| {
+            let is_ready =
+                |slot| find_status(world, slot).is_some_and(|it| it.readiness == Readiness::Ready);
+            count_full_copies(world) == Some(1)
+                && world.list_slots().into_iter().all(|slot| match slot == partial {
+                    true => is_ready(slot),
+                    false => is_partial_voter(world, slot) && !is_ready(slot),
+                })
+        };
+        assert!(world.run_until(TIMEOUT_MS, has_recovered)?, "the cluster does not recover");
+        assert_serves(world, &old_requests)?;
         finish_copy(world)?;
         world.wait_for_recovery()?;
         assert!(world.list_slots().into_iter().all(|slot| world.has_all_records(slot)));
