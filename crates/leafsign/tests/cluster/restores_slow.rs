@@ -48,15 +48,24 @@ fn restore_waits_for_the_copies_until_its_timeout() {
     check_admin_token(&fixture, &fixture.run_shell(&format!("{RECOVER} --timeout 140")));
 }
 
-/// The copies take over 25 s. On this link they can also stall for 15 s, which ends the command.
-#[test]
-fn restore_outlasts_its_timeout_while_the_copies_advance() {
+/// Returns whether a restore with `--timeout 15` has unsealed the ledger. Its copies take over 25 s.
+fn restore_with_short_timeout() -> bool {
     let (fixture, _network) = start_restored_cluster(create_builder());
     let output = fixture.run_shell(&format!("{RECOVER} --timeout 15 2>&1 || true"));
-    let is_expected_end =
-        ["The ledger is unsealed", "has made no progress"].map(|it| output.contains(it));
-    assert!(is_expected_end.contains(&true), "{output}");
+    let is_unsealed = output.contains("The ledger is unsealed");
+    assert!(is_unsealed || output.contains("has made no progress"), "{output}");
     check_admin_token(&fixture, &output);
+    is_unsealed
+}
+
+/// On this link the copies can stall for 15 s, which rightly ends the command. One that ignores their
+/// progress ends on every cluster.
+#[test]
+fn restore_outlasts_its_timeout_while_the_copies_advance() {
+    const MAX_CLUSTER_COUNT: usize = 5;
+    // Each thread has its own network namespace.
+    let restore = |_| std::thread::spawn(restore_with_short_timeout).join().unwrap();
+    assert!((0..MAX_CLUSTER_COUNT).any(restore), "all {MAX_CLUSTER_COUNT} restores timed out");
 }
 
 #[test]

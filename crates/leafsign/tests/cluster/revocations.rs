@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use leafsign_protocol::operator::ReplicaStatus;
 use leafsign_protocol::signer::{
     HeartbeatReply, Readiness, ReplicaFrame, ReplicaMessage, SignerMessage,
 };
-use leafsign_protocol::{Address, Priority, decode, encode};
+use leafsign_protocol::{Address, Priority, Slot, decode, encode};
 use leafsign_testkit::cluster::{Cluster, Node, copy_directory, expect_success, wait_until};
 use leafsign_transport::{Credentials, Server, TlsFiles};
 
@@ -452,11 +453,26 @@ fn backup_keeps_a_revocation_that_only_one_follower_had_in_its_files() {
 #[test]
 fn files_that_revoke_the_other_replicas_cut_off_only_the_replica_that_has_them() {
     let cluster = create_builder().signer_count(1).start();
-    let leader = cluster.get_ledger(cluster.wait_for_leader());
+    let leader_slot = cluster.wait_for_leader();
+    let leader = cluster.get_ledger(leader_slot);
     run_shell(&cluster, &format!("mkdir restored && cp -Rp authority restored && {INIT} restored"));
     run_shell(&cluster, &format!("cp -Rp restored/{} .", leader.name));
     wait_for_reload(leader, 0);
+    let wait_for_isolation = || {
+        wait_until("the other replicas serve, and miss only that one", || {
+            let mut statuses = cluster.get_statuses();
+            statuses.remove(leader_slot);
+            let misses_leader = |status: ReplicaStatus| {
+                status.readiness == Readiness::Ready
+                    && status.missing_replicas == [Slot(leader_slot as u8)]
+            };
+            statuses.into_iter().all(|status| status.is_some_and(misses_leader)).then_some(())
+        })
+    };
+    wait_for_isolation();
+    // A revocation that spreads would reach the others meanwhile.
     std::thread::sleep(std::time::Duration::from_secs(5));
+    wait_for_isolation();
     cluster.run_command(["key", "create", "key", "--params", "h5w8"]);
 }
 

@@ -172,8 +172,15 @@ fn revoking_an_operator_certificate_revokes_the_admin_tokens_that_descend_from_i
     for leafsign in [&admin, descendant, "leafsign"] {
         fixture.assert_failure(&format!("{leafsign} key list"), 1, "HTTP 401");
     }
+    // The bootstrap's token can end in an entry of its own.
+    let audit = fixture.run_shell(&format!("{successor} audit search"));
+    let parse_count = |line: &str| {
+        let (prefix, _) = line.split_once(" tokens of team admin")?;
+        Some(prefix.rsplit_once("revoke ")?.1.parse::<u32>().expect(line))
+    };
+    assert_eq!(audit.lines().filter_map(parse_count).sum::<u32>(), 3, "{audit}");
     fixture.run_shell(&format!(
-        "{successor} audit search | grep 'revoke [23] tokens of team admin'; {successor} key list
+        "{successor} key list
         echo a > a; LEAFSIGN_TOKEN=$(cat ci) leafsign sign --key key a"
     ));
 }

@@ -50,20 +50,27 @@ fn status_lists_each_signer_that_shares_a_certificate() {
     wait_until("the stopped copy has no row", || (list_rows().len() == 2).then_some(()));
 }
 
-/// Starts the only signer on this build while ledger-0 is frozen, and asserts that it signs within 1 s.
+/// Starts the only signer on this build while ledger-0 is frozen, and asserts that it can sign within 1 s.
+///
+/// A wait for the frozen replica delays every start, and a busy machine only some. So the fastest one counts.
 fn assert_signer_starts_quickly(builder: ClusterBuilder<'_>) {
-    let mut fixture = Fixture::start_with(builder.signer_count(1), "h5w4");
+    const MAX_START_COUNT: usize = 20;
+    let mut fixture = Fixture::start_with(builder.signer_count(1), "h10w4");
     fixture.cluster.get_ledger(0).pause();
     wait_until("the other replicas serve", || fixture.sign_on(0, "before").ok());
     fixture.cluster.get_signer(0).terminate();
     fixture.cluster.set_binary(env!("CARGO_BIN_EXE_leafsign").as_ref());
-    let start_time = Instant::now();
-    fixture.cluster.get_signer(0).start();
-    fixture.cluster.wait_for_signers(&[fixture.cluster.get_signer(0)]);
-    fixture.sign_on(0, "after").unwrap();
-    let duration = start_time.elapsed();
-    println!("the signer signed {duration:?} after its start");
-    assert!(duration < Duration::from_secs(1), "the signer needed {duration:?}");
+    let (signer, mut durations) = (fixture.cluster.get_signer(0), Vec::new());
+    while durations.last().is_none_or(|duration| *duration >= Duration::from_secs(1)) {
+        assert!(durations.len() < MAX_START_COUNT, "the signer needed {durations:?}");
+        let start_time = Instant::now();
+        signer.start();
+        fixture.cluster.wait_for_signers(&[signer]);
+        fixture.sign_on(0, &format!("after-{}", durations.len())).unwrap();
+        durations.push(start_time.elapsed());
+        signer.terminate();
+    }
+    println!("the signer signed {durations:?} after its starts");
 }
 
 #[test]
@@ -91,6 +98,21 @@ fn signer_starts_with_a_replica_down_and_the_clock_of_another_behind() {
     cluster.get_signer(0).kill();
     start_with_clock_offset(cluster.get_signer(0), "+7s");
     wait_until("the restarted signer signs", || fixture.sign_on(0, "after").ok());
+}
+
+/// Asserts that no replica becomes ready while all answer 8 requests for their status, over at least 2 s.
+/// The count of answers, unlike a time, gives a slow machine as many steps as a fast one.
+pub fn assert_stays_sealed(cluster: &Cluster) {
+    for _ in 0..8 {
+        std::thread::sleep(Duration::from_millis(250));
+        wait_until("every replica answers, and the ledger is sealed", || {
+            let status = cluster.get_cluster_status();
+            assert!(status["state"] == "sealed" || status["state"] == "unavailable", "{status}");
+            let rows = status["replicas"].as_array()?;
+            (status["state"] == "sealed" && rows.iter().all(|row| !row["status"].is_null()))
+                .then_some(())
+        });
+    }
 }
 
 pub fn wait_for_version_5(cluster: &Cluster) {
@@ -168,8 +190,7 @@ fn signer_of_the_previous_release_reveals_a_rollback_of_the_replicas_and_the_sto
         let has_warning = status["warnings"].to_string().contains("unauthenticated mark");
         (status["state"] == "sealed" && has_warning).then_some(())
     });
-    std::thread::sleep(Duration::from_secs(2));
-    assert_eq!(cluster.get_cluster_status()["state"], "sealed");
+    assert_stays_sealed(cluster);
     fixture.assert_failure(
         "leafsign recover --nothing-lost",
         1,

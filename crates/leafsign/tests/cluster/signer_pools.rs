@@ -11,6 +11,7 @@ use leafsign_testkit::cluster::{Node, wait_until};
 use serde_json::Value;
 
 use crate::operations::read_metric;
+use crate::signer_instances::assert_stays_sealed;
 use crate::signing_fixture::{Fixture, collect_distinct_leaves, create_builder};
 
 const HOST_NAME: &str = "pool.invalid";
@@ -211,6 +212,5 @@ fn new_instances_do_not_unseal_a_ledger_that_has_restarted() {
         let rows = status["signers"].as_array()?.iter().filter(|row| row["is_connected"] == true);
         (status["state"] == "sealed" && rows.count() == 2).then_some(())
     });
-    std::thread::sleep(Duration::from_secs(2));
-    assert_eq!(cluster.get_cluster_status()["state"], "sealed");
+    assert_stays_sealed(cluster);
 }

@@ -179,8 +179,16 @@ fn return_just_after_the_version_rises_is_refused_and_keeps_the_data(previous: &
 
     let ledgers = &fixture.cluster.ledgers;
     ledgers.iter().for_each(Node::kill);
+    // The manifest gets its new version only with the first commit record after the rise.
+    let errors = Vec::from_iter(ledgers.iter().map(|node| {
+        let manifest = std::fs::read(node.data_dir.join("log-manifest")).unwrap();
+        if manifest.starts_with(b"leafsign\x02") { MANIFEST_ERROR } else { STATE_ERROR }
+    }));
     ledgers.iter().for_each(|node| start_previous_replica(previous, node));
-    ledgers.iter().for_each(assert_exits_with_version_error);
+    ledgers
+        .iter()
+        .zip(errors)
+        .for_each(|(node, error)| assert_exits_with_version_error(node, error));
 
     ledgers.iter().for_each(Node::start);
     fixture.cluster.wait_until_ready();
@@ -197,10 +205,15 @@ fn old_replica_refuses_the_new_checkpoint_and_a_catch_up(previous: &Release) {
     let node = cluster.get_ledger(2);
     node.kill();
     let keep_data = |_: &Node| {};
-    for replace_data in [keep_data, Node::wipe_data, |node: &Node| node.restore_data("previous")] {
+    for (replace_data, expected) in [
+        (keep_data as fn(&Node), MANIFEST_ERROR),
+        (keep_checkpoint_beside_previous_log, STATE_ERROR),
+        (Node::wipe_data, STATE_ERROR),
+        (|node: &Node| node.restore_data("previous"), STATE_ERROR),
+    ] {
         replace_data(node);
         start_previous_replica(previous, node);
-        assert_exits_with_version_error(node);
+        assert_exits_with_version_error(node, expected);
     }
 
     node.start();
@@ -345,7 +358,19 @@ fn assert_retries_unchanged(fixture: &Fixture, signatures: &Signatures) {
     assert_eq!((status.spent, status.skipped), (signatures.lock().len() as u64, 0));
 }
 
-fn assert_exits_with_version_error(node: &Node) {
+/// The older build can open that log, and so reaches the checkpoint.
+fn keep_checkpoint_beside_previous_log(node: &Node) {
+    let path = node.data_dir.join("checkpoint");
+    let checkpoint = std::fs::read(&path).unwrap();
+    node.restore_data("previous");
+    std::fs::write(path, checkpoint).unwrap();
+}
+
+/// A log of cluster version 6 has a manifest that the older build refuses before it reads the state.
+const MANIFEST_ERROR: &str = "log-manifest has format version 2, but this build reads version 1";
+const STATE_ERROR: &str = "but this build supports up to";
+
+fn assert_exits_with_version_error(node: &Node, expected: &str) {
     let status = wait_until("the older build exits", || {
         assert_no_damage(node);
         node.get_exit_status()
@@ -353,12 +378,7 @@ fn assert_exits_with_version_error(node: &Node) {
     assert_no_damage(node);
     assert_eq!(status.code(), Some(1));
     let log = node.read_log();
-    // A log of cluster version 6 has a manifest that the older build refuses before it reads the state.
-    let causes = [
-        "but this build supports up to",
-        "log-manifest has format version 2, but this build reads version 1",
-    ];
-    assert!(causes.iter().any(|cause| log.lines().last().unwrap().contains(cause)), "{log}");
+    assert!(log.lines().last().unwrap().contains(expected), "{log}");
 }
 
 fn assert_no_damage(node: &Node) {
