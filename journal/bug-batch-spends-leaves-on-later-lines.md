@@ -23,6 +23,9 @@ A group that runs alone is cut at the last known leaf, since a signer can reorde
 **What remains.** Another job can spend the last leaves between two reads. The later lines that were in flight then have leaves and no output.
 
 **A gap in that fix.** A later model-made test found that a group which ran alone started uncut if no leaf was known. That held for every first group, and once replays had used up the count. With 158 leaves and 250 lines, a pause of the leader left 1 to 30 lines in 9 of 28 trials. A refused fifth line did it every time.
-Such a group now waits for a read, and fails if that times out. It starts uncut only if it has one line, or if the read has just found no leaf or was refused. So every batch of several lines starts two round trips later, also in Python. With `n` leaves left, replays advance by only `n` lines per read.
+Such a group now waits for a read, and fails if that times out. It starts uncut only if it has one line, or if the read has just found no leaf or was refused. So every batch of several lines starts two round trips later, also in Python.
+
+**Replays near the end.** A client cannot know that a line is a replay before it sends it. So with `n` leaves left, a rerun advances by only `n` lines per round trip. At first each such round also read the status: 1,000 replays with 2 leaves left took 41 s at a round trip of 20 ms, against 0.2 s with release 0.5.0. A replay from a call's only attempt now returns its leaf to the budget, which saves those reads.
+Larger groups after a run of replays would be faster, but lose leaves where the new lines begin. The real remedy is a request that can only replay, which the ledger lacks.
 
 **Tests.** `sign_batch_order::*`, of which the first four fail on the binary of 0.5.0, and the unit tests of `leaf_budget.rs`.

@@ -14,6 +14,8 @@ That code also held a mutex during each login. With `timeout_ms = 2000` and no s
 Each call takes its token from a session that the clones of a client share (`credentials.rs`). A login is one spawned task, whose result all waiting calls get. It starts in the background after 57 minutes, and a failure keeps the present token.
 After a 401, the client reads the ledger's time. If the login is 57 minutes old by that clock, it logs in and repeats the call. A change is repeated only if no attempt can have taken effect. A batch also repeats single requests that got 401.
 
+A first version trusted the job's clock for the 57 minutes. A model-made test set that an hour ahead: a revoked token was replaced, and `token revoke-self` revoked the new login. The ledger's time now confirms the age first, and a call about the token itself uses the exported one.
+
 ## Options
 
 The cluster answers 401 alike for an expired and a revoked token, and a later command has only the token's text.

@@ -44,6 +44,8 @@ pub(crate) struct JobSession {
     /// It has a fixed token, and no option of any one call.
     client: Client,
     identity: Box<dyn JobIdentity>,
+    /// The token that an earlier command has logged in for.
+    exported_token: Option<Token>,
     state: Mutex<SessionState>,
 }
 
@@ -63,8 +65,16 @@ struct Login {
     started_at_ms: u64,
     /// By this machine's wall clock, which advances during a suspension too.
     local_start: SystemTime,
+    /// Whether the ledger's clock has confirmed that its renewal is due. This machine's may be ahead.
+    is_renewal_due: bool,
     /// Whether it got 401 long before its expiry.
     has_ended_early: bool,
+}
+
+impl Login {
+    fn get_age_ms(&self) -> u64 {
+        self.local_start.elapsed().unwrap_or_default().as_millis() as u64
+    }
 }
 
 impl Token {
@@ -101,12 +111,19 @@ impl Client {
                 token: Token::parse(&config.token)?,
                 started_at_ms,
                 local_start: SystemTime::UNIX_EPOCH + Duration::from_millis(started_at_ms),
+                is_renewal_due: false,
                 has_ended_early: false,
             }),
         };
         let client = Self::new(ClientConfig { token: "anonymous".into(), ..config })?;
+        let exported_token = login.as_ref().map(|login| login.token.clone());
         let state = SessionState { login, exchange: None }.into();
-        let session = JobSession { client: client.clone(), identity: Box::new(identity), state };
+        let session = JobSession {
+            client: client.clone(),
+            identity: Box::new(identity),
+            exported_token,
+            state,
+        };
         Ok(Self { credentials: Credentials::Job(session.into()), ..client })
     }
 
@@ -120,10 +137,13 @@ impl Client {
         self.credentials.fetch_token().await.map(drop)
     }
 
-    /// Returns a client that keeps the present token, for a call that is about that token.
+    /// Returns a client that keeps the exported or else the present token, for a call that is about that token.
     pub(crate) async fn pin_token(&self) -> Result<Self, Error> {
-        let credentials = Credentials::Fixed(self.credentials.fetch_token().await?);
-        Ok(Self { credentials, ..self.clone() })
+        let token = match &self.credentials {
+            Credentials::Job(session) if let Some(token) = &session.exported_token => token.clone(),
+            credentials => credentials.fetch_token().await?,
+        };
+        Ok(Self { credentials: Credentials::Fixed(token), ..self.clone() })
     }
 }
 
@@ -145,11 +165,13 @@ impl Credentials {
             Self::Fixed(token) => return Ok(token.clone()),
             Self::Job(session) => session,
         };
+        let is_age_suspect = |it: &Login| !it.is_renewal_due && it.get_age_ms() >= RENEWAL_AGE_MS;
+        if session.state.lock().login.as_ref().is_some_and(is_age_suspect) {
+            session.correct_age().await?;
+        }
         let (exchange, expired_token) = {
             let mut state = session.state.lock();
-            let get_age = |login: &Login| login.local_start.elapsed().unwrap_or_default();
-            match state.login.as_ref().map(|it| (it.token.clone(), get_age(it).as_millis() as u64))
-            {
+            match state.login.as_ref().map(|login| (login.token.clone(), login.get_age_ms())) {
                 Some((token, ..RENEWAL_AGE_MS)) => return Ok(token),
                 Some((token, RENEWAL_AGE_MS..LOGIN_LIFETIME_MS)) => {
                     let last_start = state.exchange.as_ref().map(|(_, start)| start);
@@ -162,7 +184,7 @@ impl Credentials {
             }
         };
         match (exchange.await, expired_token) {
-            // This machine's clock may be ahead, so the cluster decides.
+            // The age is an upper bound, so the cluster decides.
             (Err(Error::Config(_) | Error::Refused(_)), Some(token)) => Ok(token),
             (result, _) => result,
         }
@@ -199,6 +221,19 @@ impl Credentials {
 }
 
 impl JobSession {
+    /// Replaces the login's local age by the ledger's. Otherwise a fast clock would replace a revoked token.
+    fn correct_age(&self) -> BoxFuture<'_, Result<(), Error>> {
+        Box::pin(async {
+            let now_ms = self.client.fetch_ledger_time_ms().await?;
+            if let Some(login) = &mut self.state.lock().login {
+                let age_ms = now_ms.saturating_sub(login.started_at_ms);
+                login.local_start = SystemTime::now() - Duration::from_millis(age_ms);
+                login.is_renewal_due = age_ms >= RENEWAL_AGE_MS;
+            }
+            Ok(())
+        })
+    }
+
     /// The future is boxed, so that the future of every call stays small.
     fn renew_if_expired(
         self: &Arc<Self>,
@@ -240,7 +275,13 @@ impl JobSession {
             let token = Token::parse(&text)?;
             if let Some(session) = session.upgrade() {
                 let token = token.clone();
-                let login = Login { token, started_at_ms, local_start, has_ended_early: false };
+                let login = Login {
+                    token,
+                    started_at_ms,
+                    local_start,
+                    is_renewal_due: false,
+                    has_ended_early: false,
+                };
                 session.state.lock().login = Some(login);
             }
             Ok(token)

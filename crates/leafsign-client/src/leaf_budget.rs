@@ -9,7 +9,7 @@ use crate::{Client, Error};
 /// A status costs the replicas far more than a signature. The shorter interval applies while requests wait.
 const READ_INTERVALS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
 
-/// Counts each request as a leaf, although a retry spends none.
+/// Counts each request as a leaf, until its reply shows that it has spent none.
 #[derive(Default)]
 pub(crate) struct LeafBudget {
     started_count: u64,
@@ -46,6 +46,12 @@ impl LeafBudget {
 
     pub fn record_start(&mut self, count: u64) {
         self.started_count += count;
+    }
+
+    /// `count` finished requests have spent no leaf.
+    pub fn refund_leaves(&mut self, count: u64) {
+        self.leaf_end = self.leaf_end.saturating_add(count);
+        self.concurrent_end += count;
     }
 
     /// Returns whether the caller must read the count of usable leaves, and call [`Self::finish_read`].

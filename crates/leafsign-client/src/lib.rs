@@ -48,6 +48,7 @@ mod upload_window;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use leafsign_protocol::Attributes;
@@ -84,6 +85,8 @@ pub struct Client {
     preferred_endpoint: Option<usize>,
     /// Of the calls with which this client's compete for a rate limit.
     last_signature_time: Option<LastSignatureTime>,
+    /// Counts the attempts of this client's requests to sign.
+    attempt_counter: Option<Arc<AtomicUsize>>,
     annotations: Attributes,
     expects_hss_key: bool,
     stall_handler: Option<Arc<dyn Fn() + Send + Sync>>,
@@ -110,6 +113,7 @@ impl Client {
             first_endpoint: None,
             preferred_endpoint: None,
             last_signature_time: None,
+            attempt_counter: None,
             annotations: Attributes::default(),
             expects_hss_key: false,
             stall_handler: None,

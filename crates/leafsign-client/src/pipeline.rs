@@ -2,6 +2,8 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -88,6 +90,7 @@ struct FinishedGroup {
     permit: Permit,
     transfer: Transfer,
     request_ids: Vec<String>,
+    attempt_count: usize,
     results: GroupResults,
 }
 
@@ -206,9 +209,21 @@ impl BatchPipeline {
     }
 
     fn finish_group(&mut self, finished: FinishedGroup) {
-        let FinishedGroup { group_index, endpoint_index, permit, transfer, request_ids, results } =
-            finished;
+        let FinishedGroup {
+            group_index,
+            endpoint_index,
+            permit,
+            transfer,
+            request_ids,
+            attempt_count,
+            results,
+        } = finished;
         self.running_count -= results.len() as u64;
+        // A later attempt also replays the leaves that the first one has spent.
+        if attempt_count == 1 {
+            self.budget
+                .refund_leaves(results.iter().flatten().filter(|it| it.replayed).count() as u64);
+        }
         for request_id in request_ids {
             let Entry::Occupied(mut entry) = self.running_ids.entry(request_id) else { continue };
             entry.get_mut().1 -= 1;
@@ -256,7 +271,9 @@ impl BatchPipeline {
             *self.assigned_counts.entry(endpoint_index).or_default() += count;
             let transfer = self.link_window.start_transfer(now, transfer_len);
             let (group, client) = self.queued_groups.pop_front().expect("it has a front");
+            let attempt_counter = Arc::<AtomicUsize>::default();
             let client = Client {
+                attempt_counter: Some(attempt_counter.clone()),
                 first_endpoint: Some(endpoint_index),
                 preferred_endpoint: Some(self.url_indexes[0]),
                 last_signature_time: Some(self.last_signature_time.clone()),
@@ -283,6 +300,7 @@ impl BatchPipeline {
                     permit,
                     transfer,
                     request_ids,
+                    attempt_count: attempt_counter.load(Ordering::Relaxed),
                     results,
                 }
             });

@@ -1,6 +1,7 @@
 //! Signing of single messages, and verification of what the signers return.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use base64::Engine;
@@ -155,6 +156,9 @@ impl Client {
         while self.is_outcompeted(&exchange.result) {
             tokio::time::sleep(BATCH_RETRY_DELAY).await;
             exchange.append(self.send_with_retries(&mut request, extra_time, decode_reply).await);
+        }
+        if let Some(counter) = &self.attempt_counter {
+            counter.fetch_add(exchange.attempts.len(), Ordering::Relaxed);
         }
         exchange
     }

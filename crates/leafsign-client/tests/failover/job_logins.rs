@@ -162,11 +162,31 @@ async fn replaces_an_exported_token_only_if_a_job_has_logged_in_for_it() {
 
 #[tokio::test]
 async fn keeps_a_token_that_lasts_if_its_renewal_fails() {
-    for lag_ms in [LOGIN_LIFETIME_MS - 120_000, 2 * LOGIN_LIFETIME_MS] {
-        let (mocks, ledger) = start_signer(lag_ms).await;
-        let token = create_client(&mocks).log_in_as_job(None).await.unwrap().token;
-        ledger.is_issuer_down.store(true, Ordering::SeqCst);
-        assert_eq!(find_error_code(&create_job_client(&mocks, &ledger, &token)).await, None);
-        assert_eq!(ledger.count_logins(), 1);
-    }
+    let (mocks, ledger) = start_signer(LOGIN_LIFETIME_MS).await;
+    let token = create_client(&mocks).log_in_as_job(None).await.unwrap().token;
+    ledger.time_ms.fetch_add(LOGIN_LIFETIME_MS - 120_000, Ordering::SeqCst);
+    ledger.is_issuer_down.store(true, Ordering::SeqCst);
+    assert_eq!(find_error_code(&create_job_client(&mocks, &ledger, &token)).await, None);
+    assert_eq!(ledger.count_logins(), 1);
+}
+
+#[tokio::test]
+async fn fast_clock_does_not_replace_a_revoked_token() {
+    let (mocks, ledger) = start_signer(2 * LOGIN_LIFETIME_MS).await;
+    let token = create_client(&mocks).log_in_as_job(None).await.unwrap().token;
+    ledger.tokens.lock().clear();
+    let client = create_job_client(&mocks, &ledger, &token);
+    assert_eq!(find_error_code(&client).await, Some(ErrorCode::Unauthenticated));
+    assert_eq!(ledger.count_logins(), 0);
+}
+
+#[tokio::test]
+async fn logout_is_about_the_exported_token_even_after_a_renewal() {
+    let (mocks, ledger) = start_signer(0).await;
+    let token = create_client(&mocks).log_in_as_job(None).await.unwrap().token;
+    let client = create_job_client(&mocks, &ledger, &token);
+    ledger.expire_logins();
+    assert_eq!(find_error_code(&client).await, None);
+    let error = client.revoke_own_token().await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::Unauthenticated));
 }

@@ -1,15 +1,18 @@
 //! The batch pipeline on a slow link, under a rate limit, and with a selected region.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use http::Method;
 use leafsign_client::{BatchPipeline, BatchRequest, Client, Error, GroupResults};
+use leafsign_protocol::admin::TokenStatus;
 use leafsign_protocol::http::Problem;
 use leafsign_protocol::{Attributes, ErrorCode};
 use serde_json::{Value, json};
 
 use crate::mock::{Action, MockSigners};
-use crate::{create_client, reply_with_json};
+use crate::{create_client, create_signed_reply, reply_with_json};
 
 /// The requests in one call of the pipeline.
 const GROUP_REQUEST_COUNT: usize = 250;
@@ -121,4 +124,56 @@ async fn gives_up_on_a_long_message_once_the_rate_limit_admits_nothing() {
     push_message(&mut pipeline, &client, 600_000);
     let results = collect_results(pipeline, &client).await;
     assert!(matches!(results[1], Err(Error::Unavailable { .. })), "{results:?}");
+}
+
+/// Replays 100 requests with a key that has 2 leaves left. Returns the calls to sign, and the reads of the key.
+async fn count_calls_of_replays() -> (usize, usize) {
+    let (public_key, mut signature) = create_signed_reply(&[0; 10]);
+    signature["replayed"] = true.into();
+    let read_count = Arc::new(AtomicUsize::new(0));
+    let script_count = read_count.clone();
+    let mocks = MockSigners::start(1, move |request| match request.path.as_str() {
+        "/v1/keys/key" => {
+            script_count.fetch_add(1, Ordering::SeqCst);
+            reply_with_json(json!({
+                "name": "key", "params": "", "hash": "", "state": "active", "max_rate": 0, "burst": 0,
+                "capacity": 32, "spent": 30, "skipped": 0, "leased": 0, "remaining": 2,
+                "skipped_by_restore": 0, "skipped_by_faulty_tree": 0, "public_key": "", "ready": true,
+                "built_leaves": 0, "tree_waits": 0, "recent_leaves_per_hour": 0, "backed_up": true,
+                "hour_old_restore_cost": 0, "created_at_ms": 0,
+            }))
+        }
+        "/v1/me" => reply_with_json(json!(TokenStatus { team: "boot".into(), ..TokenStatus::default() })),
+        "/v1/teams/boot" => reply_with_json(json!({ "name": "boot", "keys": [], "suspended": false, "spent": 0 })),
+        "/readyz" => Action::ReplyEmpty(200),
+        _ => {
+            let body: Value = serde_json::from_slice(&request.body).unwrap();
+            let count = body["requests"].as_array().unwrap().len();
+            reply_with_json(json!({ "results": vec![&signature; count] }))
+        }
+    })
+    .await;
+    let client = create_client(&mocks).with_public_key("key", public_key.into());
+    let mut pipeline = BatchPipeline::new("key", [0]);
+    (0..100).for_each(|_| push_message(&mut pipeline, &client, 10));
+    assert_eq!(collect_results(pipeline, &client).await.into_iter().flatten().count(), 100);
+    (mocks.get_posts().len(), read_count.load(Ordering::SeqCst))
+}
+
+/// A read is also due each second, so a slow machine makes some more.
+#[tokio::test]
+async fn replays_need_no_status_read_per_group() {
+    let start = Instant::now();
+    let (_, read_count) = count_calls_of_replays().await;
+    assert!(read_count as u64 <= 2 + 2 * start.elapsed().as_secs(), "{read_count} reads");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: replays are cut at the remaining leaves")]
+async fn known_issue_replays_full_groups_near_the_end_of_a_key() {
+    let (call_count, _) = count_calls_of_replays().await;
+    assert!(
+        call_count < 10,
+        "known issue: replays are cut at the remaining leaves: {call_count} calls"
+    );
 }
