@@ -247,7 +247,8 @@ mod tests {
     #[test]
     #[cfg(target_os = "linux")]
     fn syncs_thousands_of_new_files_without_a_call_for_each() {
-        let directory = tempfile::tempdir().unwrap();
+        // On a disk, the sync would wait for the writes of other tests.
+        let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
         let disk = crate::OsFileSystem::open(directory.path()).unwrap();
         let files = LeafFiles::open(Arc::new(disk)).unwrap();
         let tree_ids = Vec::from_iter((0..1100).map(|tree_index| TreeId { tree_index, ..TREE_ID }));
