@@ -38,6 +38,8 @@ The evidence for a record was borrowed from the index, which lists no blob, is l
 
 The simulator's test found a further fault. Between the last peer's failure and the next step of the scrub, the retry of an intact neighbour got 503 with the advice to repair it from a backup. It now waits for that step.
 
+On real processes with the data of release 0.3.0, one flipped bit lost 5,052 bytes and three team creations under release 0.5.0. It now loses the 87 bytes of its record (one run each).
+
 ## Cost
 
 A list takes about 5 bytes per record of the prefix. The scrub reads the prefix once more, at one segment of 32 MiB a second. A cluster that started on release 0.4.0 or later has no prefix. There is one new message between replicas.
