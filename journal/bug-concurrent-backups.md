@@ -14,7 +14,13 @@ By reading, a run could also remove the objects that the other one had uploaded 
 | Write the manifest, list the manifests, and withdraw on a conflict | Kept. It needs only a consistent listing. |
 
 Of two overlapping runs, at least one sees the other's manifest. Only a run that has seen none removes objects. If both withdraw, both retry.
-A single backup reads every object first, which can take hours beside a continuous one. So its retry after a failed commit keeps the result of that pass.
+A single backup reads every object first, which can take hours beside a continuous one. So it opens the backup again after that pass, and its retries keep the result.
+
+A model-made test of the first version found three faults:
+
+- The pass took the other writer's expired objects for damage, and each retry uploaded them again. Each longer copy also reset the count of attempts, so the run never ended. Only damage that a restore point still needs is now kept, and a conflict is no progress.
+- Two runs that get the same checkpoint write the same manifest, so a withdrawal removed a restore point that the other had reported. A manifest now stays if a later one continues it.
+- Without `s3:DeleteObject`, `access-unfinished` stayed for good. It is now overwritten instead.
 
 **Cost.** One short listing per run. A single backup fails after three conflicts in a row. The copy of the index is not serialized; two writers can remove each other's parts, which `verify-backup` reports and a later run replaces.
 

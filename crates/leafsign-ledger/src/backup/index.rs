@@ -18,7 +18,7 @@ use crate::storage::{
 /// It sorts before the records, so that the runs of a continuous backup list none of these objects.
 const PREFIX: &str = "access-";
 const LIST_NAME: &str = "access-list";
-/// Exists from before the first part until the first list, so that parts without either show a lost list.
+/// An empty object from before the first part until the first list, so that parts without either show a lost list.
 const UNFINISHED_NAME: &str = "access-unfinished";
 const FORMAT_VERSION: u32 = 1;
 /// A shorter run is soon merged, and a restore indexes its records again in seconds.
@@ -44,7 +44,9 @@ pub struct IndexCopy {
     stored: Option<StoredIndex>,
     /// With the file's ID.
     parts: BTreeMap<(u64, u64), IndexPart>,
-    /// What interrupted writes have left, and [`UNFINISHED_NAME`].
+    /// Whether the store has an empty [`UNFINISHED_NAME`].
+    is_unfinished: bool,
+    /// What interrupted writes have left.
     other_names: Vec<String>,
     /// The calls of [`Backup::check_next_index_object`].
     check_count: usize,
@@ -100,14 +102,20 @@ impl Backup {
 
     pub fn open_index_copy(&self) -> Result<IndexCopy> {
         let stored = StoredIndex::read_list(&*self.store)?;
-        let mut copy =
-            IndexCopy { stored, parts: BTreeMap::new(), other_names: Vec::new(), check_count: 0 };
+        let mut copy = IndexCopy {
+            stored,
+            parts: BTreeMap::new(),
+            is_unfinished: false,
+            other_names: Vec::new(),
+            check_count: 0,
+        };
         for name in self.store.list_objects("")? {
             match IndexPart::parse_name(&name) {
                 Some((file_id, part)) => _ = copy.parts.insert((file_id, part.range.start), part),
-                None if name == UNFINISHED_NAME
-                    || (name.starts_with(PREFIX) && name.ends_with(".tmp")) =>
-                {
+                None if name == UNFINISHED_NAME => {
+                    copy.is_unfinished = self.is_index_unfinished()?
+                }
+                None if name.starts_with(PREFIX) && name.ends_with(".tmp") => {
                     copy.other_names.push(name)
                 }
                 None => {}
@@ -162,9 +170,9 @@ impl Backup {
         bytes: Vec<u8>,
     ) -> Result<()> {
         assert_eq!(bytes.len() as u64, range.end - range.start, "the part is incomplete");
-        if copy.stored.is_none() && !copy.other_names.iter().any(|name| name == UNFINISHED_NAME) {
+        if copy.stored.is_none() && !copy.is_unfinished {
             self.store.write_object(UNFINISHED_NAME, Vec::new())?;
-            copy.other_names.push(UNFINISHED_NAME.into());
+            copy.is_unfinished = true;
         }
         let part = IndexPart { range, hash: compute_hash(&bytes) };
         self.store.write_object(&part.format_name(file_id), bytes)?;
@@ -184,6 +192,11 @@ impl Backup {
             self.store.write_object(LIST_NAME, bytes)?;
         }
         let stored = copy.stored.insert(stored);
+        // A bucket's policy need not allow removals.
+        if copy.is_unfinished && self.store.remove_object(UNFINISHED_NAME).is_err() {
+            self.store.write_object(UNFINISHED_NAME, b"finished".into())?;
+        }
+        copy.is_unfinished = false;
         let unneeded = copy.parts.extract_if(.., |(id, _), _| !stored.parts.contains_key(id));
         copy.other_names.extend(unneeded.map(|((id, _), part)| part.format_name(id)));
         while let Some(name) = copy.other_names.last() {
@@ -224,11 +237,15 @@ impl Backup {
         Ok(names)
     }
 
+    fn is_index_unfinished(&self) -> Result<bool> {
+        Ok(self.store.read_object(UNFINISHED_NAME, None)?.is_some_and(|bytes| bytes.is_empty()))
+    }
+
     fn is_index_list_lost(&self) -> Result<bool> {
         let names = self.store.list_objects("")?;
         // A live backup writes the list before it removes `UNFINISHED_NAME`, so the list is read last.
         Ok(names.iter().any(|name| name == LIST_NAME || IndexPart::parse_name(name).is_some())
-            && self.store.read_object(UNFINISHED_NAME, None)?.is_none()
+            && !self.is_index_unfinished()?
             && StoredIndex::read_list(&*self.store)?.is_none())
     }
 

@@ -297,7 +297,7 @@ impl Backup {
         // Last: the manifest commits the restore point.
         let (name, bytes) = restore_point.encode_manifest();
         self.write_object(name.clone(), bytes)?;
-        self.confirm_manifest(&name)?;
+        self.confirm_manifest(&name, number)?;
         self.restore_points.insert(name, restore_point);
         self.copied_mark = None;
         Ok(number)

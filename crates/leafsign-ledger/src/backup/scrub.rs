@@ -42,7 +42,7 @@ impl ScrubPass {
 }
 
 /// Objects that are missing, or differ from their hashes.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub struct Damage {
     /// The ledger has these bytes too: see [`Backup::repair_piece`].
     pub pieces: BTreeSet<Piece>,
@@ -52,6 +52,12 @@ pub struct Damage {
     pub other_names: BTreeSet<String>,
     /// Checkpoints and manifests that a later read may find intact.
     pub unreadable_names: BTreeSet<String>,
+}
+
+impl Damage {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 impl Backup {

@@ -66,3 +66,31 @@ fn every_committed_restore_point_survives_any_interleaving_of_two_writers() {
         assert_eq!(restore_restore_point(&disk, None).unwrap(), archive_len);
     }
 }
+
+#[test]
+fn keeps_a_manifest_that_another_writer_has_reported_and_continued() {
+    let (disk, max_len) = (MemoryFileSystem::new(), STREAM.len() / 2);
+    let [mut first, mut second] = <[Writer; 2]>::default();
+    second.run_next_step(&disk, max_len);
+    STEPS.iter().for_each(|_| first.run_next_step(&disk, max_len));
+    add_restore_point(&disk, STREAM.len(), 0).unwrap();
+    STEPS[1..].iter().for_each(|_| second.run_next_step(&disk, max_len));
+    assert_eq!(second.committed, None);
+    let (number, archive_len) = first.committed.unwrap();
+    assert_eq!(restore_restore_point(&disk, Some(number)).unwrap(), archive_len);
+}
+
+#[test]
+fn takes_no_object_for_damage_that_another_writer_has_expired() {
+    let disk = create_backup_disk(3);
+    let (stale, mut damage) = (open_backup(&disk).unwrap(), Damage::default());
+    for day_count in 10..14 {
+        add_restore_point(&disk, STREAM.len(), day_count * DAY_MS).unwrap();
+    }
+    let first_piece = stale.pieces[0];
+    disk.flip_bit(&first_piece.get_name(), 0);
+    stale.scrub_objects(&mut ScrubPass::default(), 1000, &mut damage).unwrap();
+    assert!(damage.pieces.len() > 1 && !damage.other_names.is_empty(), "{damage:?}");
+    open_backup(&disk).unwrap().retain_needed_damage(&mut damage);
+    assert_eq!(damage, Damage { pieces: [first_piece].into(), ..Damage::default() });
+}

@@ -48,6 +48,44 @@ fn write_index_parts(backup: &Backup, archive: &Archive) -> (IndexCopy, IndexLis
     (copy, listing)
 }
 
+/// A bucket whose policy lacks `s3:DeleteObject`.
+struct StoreWithoutRemoval(DirectoryStore);
+
+impl BackupStore for StoreWithoutRemoval {
+    fn list_objects(&self, start: &str) -> Result<Vec<String>, StorageError> {
+        self.0.list_objects(start)
+    }
+
+    fn read_object(
+        &self,
+        name: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Vec<u8>>, StorageError> {
+        self.0.read_object(name, range)
+    }
+
+    fn write_object(&self, name: &str, bytes: Vec<u8>) -> Result<(), StorageError> {
+        self.0.write_object(name, bytes)
+    }
+
+    fn remove_object(&self, name: &str) -> Result<(), StorageError> {
+        Err(StorageError::InvalidArgument(format!("the policy denies the removal of {name}")))
+    }
+}
+
+#[test]
+fn reports_a_lost_list_in_a_store_that_removes_nothing() {
+    let (archive, disk) = (create_archive(&MemoryFileSystem::new()), MemoryFileSystem::new());
+    let store = Arc::new(StoreWithoutRemoval(DirectoryStore(Arc::new(disk.clone()))));
+    let backup = Backup { segment_len: PART_LEN, store, ..open_backup(&disk).unwrap() };
+    for _ in 0..2 {
+        let (mut copy, listing) = write_index_parts(&backup, &archive);
+        backup.commit_index_copy(&mut copy, listing).unwrap();
+    }
+    disk.remove_file("access-list").unwrap();
+    assert_eq!(Vec::from_iter(backup.list_damaged_index_parts().unwrap()), ["access-list"]);
+}
+
 #[test]
 fn reports_a_lost_list_but_no_unfinished_first_copy() {
     let archive = create_archive(&MemoryFileSystem::new());

@@ -231,17 +231,19 @@ impl BackupJob<'_> {
         &mut self,
         source: &ReplicaSource<'_>,
     ) -> Result<SavedState, BackupError> {
-        self.open_backup()?;
-        let unfinished_copy = self.unfinished_copy.take();
-        let (base, start_offset, is_resumed) = self.access_backup(|backup| {
-            backup.check_writable()?;
-            let is_resumed = unfinished_copy.map_or(Ok(false), |copy| backup.resume_copy(copy))?;
-            if matches!(self.location, BackupLocation::Directory(_)) {
-                backup.remove_unfinished_objects()?;
-            }
-            Ok((backup.get_base(), backup.get_archive_len(), is_resumed))
-        })?;
-        let (damage, scrub_position) = self.scrub_backup().await?;
+        let mut start = self.open_and_resume()?;
+        let (mut damage, scrub_position) = self.scrub_backup().await?;
+        // Another writer of a bucket can have added and removed restore points during the scrub.
+        if matches!(self.location, BackupLocation::Bucket(_))
+            && !(self.args.continuous && damage.is_empty())
+        {
+            start = self.open_and_resume()?;
+            self.access_backup(|backup| {
+                backup.retain_needed_damage(&mut damage);
+                Ok(())
+            })?;
+        }
+        let (base, start_offset, is_resumed) = start;
         let audit_head = source.wait_for_acceptance().await.map_err(BackupError::Transient)?;
         let checkpoint = source.fetch_checkpoint(base).await.map_err(BackupError::Transient)?;
         check_checkpoint(&checkpoint, base).context(source.slot).map_err(BackupError::Transient)?;
@@ -362,6 +364,21 @@ impl BackupJob<'_> {
         );
         print_result(self.options, &document, |_| text).map_err(BackupError::Fatal)?;
         Ok(SavedState { audit_head, len: checkpoint.state.len() as u64 })
+    }
+
+    /// Opens the backup. Returns the base mark and the archive offset of the copy, and whether it continues
+    /// that of a failed attempt.
+    fn open_and_resume(&mut self) -> Result<(Option<Mark>, u64, bool), BackupError> {
+        self.open_backup()?;
+        let unfinished_copy = self.unfinished_copy.take();
+        self.access_backup(|backup| {
+            backup.check_writable()?;
+            let is_resumed = unfinished_copy.map_or(Ok(false), |copy| backup.resume_copy(copy))?;
+            if matches!(self.location, BackupLocation::Directory(_)) {
+                backup.remove_unfinished_objects()?;
+            }
+            Ok((backup.get_base(), backup.get_archive_len(), is_resumed))
+        })
     }
 
     /// Verifies all stored objects, or for a continuous backup the next few.
