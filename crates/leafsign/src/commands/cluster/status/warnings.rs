@@ -23,9 +23,14 @@ fn forecast_full_disk(space: DiskSpace) -> Option<u64> {
 /// Returns whether the configuration of `status` differs from the stores of the serving ledger. The log on
 /// a disk of another generation names that generation's stores, and shows nothing about the configuration.
 fn has_other_stores(status: &ReplicaStatus, statuses: &[&ReplicaStatus]) -> bool {
-    let generations = status.generation.0.zip(find_serving_generation(statuses));
-    status.head.0.as_ref().is_some_and(|head| head.has_other_configuration)
-        && generations.is_none_or(|(own, serving)| own.current == serving)
+    let find_generation = |status: &ReplicaStatus| Some(status.generation.0?.current);
+    let is_current =
+        find_generation(status).is_none_or(|own| match find_serving_generation(statuses) {
+            Some(serving) => own == serving,
+            // Nothing shows which of two generations is the ledger's.
+            None => statuses.iter().filter_map(|it| find_generation(it)).all(|other| other == own),
+        });
+    is_current && status.head.0.as_ref().is_some_and(|head| head.has_other_configuration)
 }
 
 pub fn list_warnings(
@@ -172,26 +177,33 @@ mod tests {
 
     #[test]
     fn advises_no_move_of_the_stores_for_a_disk_of_another_generation() {
-        let results = [0, 1].map(|generation| {
-            let rows = [generation, 0, 0].into_iter().zip(0..).map(|(current, slot)| {
-                create_row(slot, |status| {
-                    let (origin, highest, lacks_sectors_backup) =
-                        (Default::default(), current, false);
-                    status.generation.0 =
-                        Some(GenerationStatus { origin, current, highest, lacks_sectors_backup });
-                    if slot == 0 {
-                        status.readiness = Readiness::NotReady;
-                        status.head.0 = Some(HeadStatus {
-                            has_other_configuration: true,
-                            ..Default::default()
+        let results =
+            [(0, true), (1, true), (0, false), (1, false)].map(|(generation, is_serving)| {
+                let rows = [generation, 0, 0].into_iter().zip(0..).map(|(current, slot)| {
+                    create_row(slot, |status| {
+                        let (origin, highest, lacks_sectors_backup) =
+                            (Default::default(), current, false);
+                        status.generation.0 = Some(GenerationStatus {
+                            origin,
+                            current,
+                            highest,
+                            lacks_sectors_backup,
                         });
-                    }
-                })
+                        if slot == 0 || !is_serving {
+                            status.readiness = Readiness::NotReady;
+                        }
+                        if slot == 0 {
+                            status.head.0 = Some(HeadStatus {
+                                has_other_configuration: true,
+                                ..Default::default()
+                            });
+                        }
+                    })
+                });
+                let warnings = ClusterStatus::combine(rows.collect()).warnings;
+                warnings.iter().any(|warning| warning.contains("names other stores"))
             });
-            let warnings = ClusterStatus::combine(rows.collect()).warnings;
-            warnings.iter().any(|warning| warning.contains("names other stores"))
-        });
-        assert_eq!(results, [true, false]);
+        assert_eq!(results, [true, false, true, false]);
     }
 
     #[test]
