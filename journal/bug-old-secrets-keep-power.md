@@ -12,17 +12,23 @@ That file now has the list once anything is revoked, and the client obeys it by 
 
 **Test.** `client_refuses_a_signer_that_its_own_ca_file_revokes`
 
-## A retired key-encryption key rewrote the stores
+## A retired key-encryption key rewrites the stores
 
-Replicas with only the retired key restored a backup from before the rotation, on the present stores. That undid the rotation without a warning, since every object's tag derived from the secret's first line.
+This is open. Replicas with only the retired key restore a backup from before the rotation, on the present stores. That undoes the rotation without a warning, since every object's tag derives from the secret's first line.
 
-From cluster version 6 on, a replica tags its writes with the key of the latest rotation. Each head gets that tag at its next write. An outdated secret then reads those objects as another cluster's, and no replica overwrites such an object.
+**Test.** `known_issue_refuses_a_restore_with_only_a_retired_key`
 
-**Cost.** A restore on the present stores needs the latest secret, even for an older backup. The reader of an object checks one more tag per rotation, over at most 640 bytes of a record.
+**An attempt that was undone.** From cluster version 6 on, a replica tagged its writes with the key of the latest rotation, and read with every key. An outdated secret then took those objects for another cluster's, and that restore was refused. A model-made test of the change found three new faults, on real processes:
 
-**Test.** `restore_with_only_a_retired_key_writes_nothing_to_the_stores`
+| case | result | cause |
+|---|---|---|
+| With an outdated secret and one intact store, an operator repeats a generation's number. | 20 of 20 leaves were reused. Release 0.5.0 refuses. | A store with unreadable objects counts as unreachable, so its evidence was ignored. |
+| The disks, the secret and two of three stores go back to before a rotation. | 40 of 40 leaves were reused, against none with release 0.5.0. | The same |
+| Release 0.5.0 restores its own backup after the upgrade of a rotated ledger. | It could not read the stores. | It knows only the first key's tags. |
 
-**What remains.** Replicas still accept the tags of earlier keys, so a program written for that purpose can forge an object or a mark. These ways to refuse them were traced through the code, and not built:
+So every secret of a cluster must be able to read every object. Another attempt should keep the first key's tag, and add the number of the latest rotation to the record, for a restore to check.
+
+Neither would stop a program that is written to forge an object or a mark, since replicas would still accept the first key. These ways to refuse it were traced through the code, and not built:
 
 | option | what stands in the way |
 |---|---|

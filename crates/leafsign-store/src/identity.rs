@@ -18,8 +18,7 @@ const OTHER_STORE: &str = "the server holds a head or the record of another URL,
     store. Check that the URL leads to the right server; two stores may have exchanged addresses, or \
     both URLs may name one store. Only if it is a separate copy of that store, empty it";
 pub(crate) const UNAUTHENTIC_RECORD: &str = "its object `record` is damaged, has an unknown format, \
-    or belongs to a cluster with another key-encryption key. Check that the URL leads to the right server, \
-    and that the secret has its latest key";
+    or belongs to a cluster with another key-encryption key. Check that the URL leads to the right server";
 
 /// The store that an object's bytes name.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use aws_lc_rs::hmac;
 use bytes::Bytes;
 use leafsign_store::{
     ObjectName, ObjectOwner, ReservationStore, StoreError, StoreUrl, Versioned, WriteOutcome,
@@ -19,7 +20,7 @@ use super::inputs::InputSender;
 use super::workers::spawn_thread;
 use crate::replica::Input;
 use crate::reservations::{
-    Content, RecordKeys, StoreOperation, StoreRecord, StoreRequest, StoreResponse, StoreResult,
+    Content, StoreOperation, StoreRecord, StoreRequest, StoreResponse, StoreResult,
     are_bytes_equal, compute_store_id, compute_store_ids,
 };
 use crate::timing::STORE_TIMEOUT;
@@ -29,7 +30,7 @@ pub struct StoreClients {
     /// By URL. The log can name stores that the configuration does not.
     clients: BTreeMap<Arc<str>, Arc<Client>>,
     configured_ids: BTreeSet<u64>,
-    record_keys: RecordKeys,
+    record_key: hmac::Key,
     duplicate_head_writes: bool,
     inputs: InputSender,
     runtime: Handle,
@@ -46,7 +47,7 @@ struct Client {
     store: ReservationStore,
     /// Set once the store has shown that it refuses a write whose condition fails.
     conditions_check: OnceCell<()>,
-    record_keys: RecordKeys,
+    record_key: hmac::Key,
     /// The bytes of the record that was last read or written, whose content the replica knows.
     known_record: Mutex<Bytes>,
 }
@@ -54,7 +55,7 @@ struct Client {
 /// Tells the objects of one store from those of any other.
 struct StoreIdentity {
     store_id: u64,
-    record_keys: RecordKeys,
+    record_key: hmac::Key,
     /// The stores that the URL can lead to by mistake, or `None` for all. A host name can lead to any
     /// server. A directory with the objects of an unconfigured store is a copy, and counts as empty.
     confusable_ids: Option<BTreeSet<u64>>,
@@ -63,11 +64,9 @@ struct StoreIdentity {
 impl StoreIdentity {
     fn find_owner(&self, name: ObjectName, bytes: &[u8]) -> ObjectOwner {
         let store_id = match name {
-            ObjectName::Record => {
-                StoreRecord::find_store_id(bytes, &self.record_keys.select_key(name, bytes))
-            }
+            ObjectName::Record => StoreRecord::find_store_id(bytes, &self.record_key),
             ObjectName::Head(_) => {
-                self.record_keys.decode_object(name, bytes).find_head_owner().map(|it| it.1)
+                Content::decode(name, bytes, &self.record_key).find_head_owner().map(|it| it.1)
             }
         };
         let Some(store_id) = store_id else { return ObjectOwner::Unknown };
@@ -99,7 +98,7 @@ impl StoreClients {
         let mut clients = Self {
             clients: BTreeMap::new(),
             configured_ids: compute_store_ids(&layout.record_urls),
-            record_keys: config.key_encryption_key.get_record_keys().clone(),
+            record_key: config.key_encryption_key.get_record_key().clone(),
             duplicate_head_writes: config.duplicate_head_writes,
             inputs,
             runtime: Handle::current(),
@@ -154,7 +153,7 @@ impl StoreClients {
         let is_directory = StoreUrl::parse(url)?.get_directory().is_some();
         let identity = StoreIdentity {
             store_id: compute_store_id(url),
-            record_keys: self.record_keys.clone(),
+            record_key: self.record_key.clone(),
             confusable_ids: is_directory.then(|| self.configured_ids.clone()),
         };
         let find_owner = move |name, bytes: &[u8]| identity.find_owner(name, bytes);
@@ -162,7 +161,7 @@ impl StoreClients {
         let client = Client {
             store,
             conditions_check: OnceCell::new(),
-            record_keys: self.record_keys.clone(),
+            record_key: self.record_key.clone(),
             known_record: Mutex::default(),
         };
         Ok(self.clients.entry(url.clone()).or_insert(client.into()).clone())
@@ -205,7 +204,7 @@ impl Client {
                 Some(Versioned { bytes, version })
                     if self.replace_known_record(name, &bytes)
                         && let Content::Record(record) =
-                            self.record_keys.decode_object(name, &bytes) =>
+                            Content::decode(name, &bytes, &self.record_key) =>
                 {
                     StoreResult::DecodedRead((bytes, version), record)
                 }
@@ -277,12 +276,11 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let url = StoreUrl::from_directory(directory.path()).unwrap().to_string();
         let address = ObjectAddress { name: ObjectName::Record, url: url.as_str().into() };
-        let key = crate::reservations::tests::create_key();
+        let key = hmac::Key::new(hmac::HMAC_SHA256, b"key");
         let [mut writer, mut reader] = [(); 2].map(|()| {
             let store = ReservationStore::open(&url).unwrap();
             let (conditions_check, known_record) = Default::default();
-            let client =
-                Client { store, conditions_check, record_keys: key.clone().into(), known_record };
+            let client = Client { store, conditions_check, record_key: key.clone(), known_record };
             (client, Objects::new(key.clone()))
         });
         let is_read_decoded = async |(client, objects): &mut (Client, Objects)| {

@@ -22,10 +22,6 @@ impl Replica {
         let has_leader = self.raft.get_leader(self.now.monotonic).is_some();
         let started_epoch = self.stores.update_started_epoch(self.raft.get_vote(), has_leader);
         let is_replaced = started_epoch > header.epoch || self.has_peer_with_later_stores();
-        // Release 0.5.0 reads only the objects of the first key.
-        if let Some(rotation) = header.key_rotation.filter(|_| header.has_version_6()) {
-            self.stores.get_objects().set_write_key(rotation.target.number);
-        }
         self.stores.set_placement(self.summary.placement.as_ref(), is_replaced);
         let (now, members) = (self.now.monotonic, self.raft.get_log().get_members());
         let has_spare_vote = self.has_spare_vote();

@@ -48,7 +48,7 @@ pub struct Stores {
 
 impl Stores {
     pub fn new(config: &ReplicaConfig) -> Self {
-        let objects = Objects::new(config.key_encryption_key.get_record_keys().clone());
+        let objects = Objects::new(config.key_encryption_key.get_record_key().clone());
         let configured = config.get_store_layout();
         let address = configured.get_head_address(config.slot);
         let quiet_period = config.get_consensus_config().election_timeout;

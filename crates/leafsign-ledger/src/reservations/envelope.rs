@@ -13,9 +13,7 @@ const MAGIC: &[u8] = b"leafsign";
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum FormatError {
-    #[error(
-        "is damaged, or belongs to a cluster with another key-encryption key, such as a later one that this secret lacks"
-    )]
+    #[error("is damaged, or belongs to a cluster with another key-encryption key")]
     Unauthentic,
     #[error("has format version {0}, which this build does not read")]
     UnsupportedVersion(u8),

@@ -32,7 +32,6 @@ mod objects;
 mod placeholder;
 mod placement;
 mod record;
-mod record_keys;
 mod record_set;
 mod record_write;
 mod recorded_controls;
@@ -70,7 +69,6 @@ pub use self::placement::{
     StorePlacement, Version4Placement, resolve_url,
 };
 pub use self::record::{RecordFormat, RecordedMark, RecordedTerm, StoreRecord};
-pub use self::record_keys::RecordKeys;
 pub use self::record_set::{RecordSet, RecordState};
 pub use self::record_write::RecordWrite;
 pub use self::recorded_controls::{RecordedControls, Revision};

@@ -19,7 +19,6 @@ use super::head::Head;
 use super::head_redirect::HeadRedirect;
 use super::placeholder::create_placeholder;
 use super::record::StoreRecord;
-use super::record_keys::RecordKeys;
 use super::store_id::compute_store_id;
 use super::write_guard::WriteGuard;
 use crate::timing::{MIN_STORE_TIMEOUT, STATUS_INTERVAL, STORE_TIMEOUT};
@@ -77,8 +76,7 @@ pub enum StoreResult {
 
 #[derive(Clone, Debug)]
 pub struct Objects {
-    keys: RecordKeys,
-    write_key: Arc<hmac::Key>,
+    key: Arc<hmac::Key>,
     objects: BTreeMap<ObjectAddress, Object>,
     next_sequence: u64,
     requests: Vec<StoreRequest>,
@@ -139,22 +137,13 @@ struct Failure {
 }
 
 impl Objects {
-    pub fn new(keys: impl Into<RecordKeys>) -> Self {
-        let keys = keys.into();
+    pub fn new(key: hmac::Key) -> Self {
         Self {
-            write_key: keys.find_key(1).expect("the secret has a first key"),
-            keys,
+            key: key.into(),
             objects: BTreeMap::new(),
             next_sequence: 1,
             requests: Vec::new(),
             write_guard: None,
-        }
-    }
-
-    /// Writes with the key-encryption key `number` from now on. The applier stops a replica that lacks it.
-    pub fn set_write_key(&mut self, number: u32) {
-        if let Some(key) = self.keys.find_key(number) {
-            self.write_key = key;
         }
     }
 
@@ -343,7 +332,7 @@ impl Objects {
             (Ok(StoreResult::Read(None)), _) => (Content::Missing, Bytes::new(), None),
             (Ok(StoreResult::Read(Some((bytes, version)))), _) => {
                 let content = object.find_content_of(&bytes).unwrap_or_else(|| {
-                    let content = self.keys.decode_object(address.name, &bytes);
+                    let content = Content::decode(address.name, &bytes, &self.key);
                     let is_copy = |(_, store_id)| store_id != compute_store_id(&address.url);
                     match content.find_head_owner().is_some_and(is_copy) {
                         true => Content::Missing,
@@ -409,7 +398,7 @@ impl Objects {
     }
 
     fn create_written_object(&self, content: Content) -> Arc<WrittenObject> {
-        Arc::new(WrittenObject::new(content, self.write_key.clone()))
+        Arc::new(WrittenObject::new(content, self.key.clone()))
     }
 
     fn start_operation(

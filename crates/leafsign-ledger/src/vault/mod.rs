@@ -22,28 +22,31 @@ use zeroize::Zeroizing;
 pub use self::generation::{GeneratedKey, KeyOrigin, KeySource, PartialKey};
 use self::wrapping::WrappingKey;
 use crate::ReplicaError;
-use crate::reservations::RecordKeys;
 use crate::state::{CertificateHash, KeyIdentity};
 
 /// The keys that wrap master seeds. They are in no data directory and no backup.
 ///
-/// The keys that authenticate marks and tickets derive from the first one, so they are permanent.
+/// The keys that authenticate store objects, marks and tickets derive from the first one, so they are permanent.
 #[derive(Clone)]
 pub struct KeyEncryptionKey {
     /// Oldest first. A running replica only appends to it.
     wrapping_keys: Arc<RwLock<Vec<WrappingKey>>>,
-    record_keys: RecordKeys,
+    record_key: hmac::Key,
     mark_key: hmac::Key,
     ticket_key: hmac::Key,
 }
 
 impl KeyEncryptionKey {
     pub fn new(key_bytes: &[u8; 32]) -> Self {
+        let derive_key = |label: &[u8]| {
+            let secret = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key_bytes), label);
+            hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref())
+        };
         Self {
             wrapping_keys: Arc::new(vec![WrappingKey::new(key_bytes, None)].into()),
-            record_keys: derive_record_key(key_bytes).into(),
-            mark_key: derive_key(key_bytes, b"leafsign mark"),
-            ticket_key: derive_key(key_bytes, b"leafsign login ticket"),
+            record_key: derive_key(b"leafsign reservation record"),
+            mark_key: derive_key(b"leafsign mark"),
+            ticket_key: derive_key(b"leafsign login ticket"),
         }
     }
 
@@ -61,11 +64,12 @@ impl KeyEncryptionKey {
         name: crate::reservations::ObjectName,
         bytes: &[u8],
     ) -> crate::reservations::Content {
-        self.record_keys.decode_object(name, bytes)
+        crate::reservations::Content::decode(name, bytes, self.get_record_key())
     }
 
-    pub(crate) fn get_record_keys(&self) -> &RecordKeys {
-        &self.record_keys
+    /// Returns the key that authenticates the records in the reservation stores.
+    pub(crate) fn get_record_key(&self) -> &hmac::Key {
+        &self.record_key
     }
 
     /// Returns the tag with which a signer can later prove that `mark` was committed.
@@ -164,15 +168,6 @@ impl fmt::Debug for KeyEncryptionKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("KeyEncryptionKey").finish_non_exhaustive()
     }
-}
-
-fn derive_key(key_bytes: &[u8; 32], label: &[u8]) -> hmac::Key {
-    let secret = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key_bytes), label);
-    hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref())
-}
-
-fn derive_record_key(key_bytes: &[u8; 32]) -> hmac::Key {
-    derive_key(key_bytes, b"leafsign reservation record")
 }
 
 fn has_public_key(key: &KeyIdentity, top_summary: &TreeSummary) -> bool {

@@ -39,9 +39,6 @@ pub const ROLLED_BACK_STORE_INDEX: usize = 1;
 pub static KEY_ENCRYPTION_KEY: LazyLock<KeyEncryptionKey> =
     LazyLock::new(|| create_key_encryption_key(0));
 
-/// Has more keys than any replica, so that it reads what each of them writes.
-static COMPLETE_SECRET: LazyLock<KeyEncryptionKey> = LazyLock::new(|| create_key_encryption_key(3));
-
 pub fn create_key_encryption_key(added_key_count: u8) -> KeyEncryptionKey {
     KeyEncryptionKey::from_keys(&Vec::from_iter((0..=added_key_count).map(|it| [7 + it; 32])))
 }
@@ -113,7 +110,7 @@ impl Store {
 
     pub fn read_object(&self, name: ObjectName) -> Content {
         let bytes = self.objects.get(&name);
-        let content = bytes.map(|bytes| COMPLETE_SECRET.decode_object(name, bytes));
+        let content = bytes.map(|bytes| KEY_ENCRYPTION_KEY.decode_object(name, bytes));
         content.map_or(Content::Missing, Content::hide_placeholder)
     }
 

@@ -151,13 +151,12 @@ fn only_a_record_with_an_abandoned_generation_has_a_format_that_release_0_5_refu
 #[test]
 fn reads_and_rewrites_a_record_of_release_0_2_0_byte_for_byte() {
     let key = KeyEncryptionKey::new(&hex::FromHex::from_hex(RELEASED_KEY.trim()).unwrap());
-    let key = key.get_record_keys().find_key(1).unwrap();
-    let record = StoreRecord::decode(RELEASED_RECORD, &key).unwrap();
+    let record = StoreRecord::decode(RELEASED_RECORD, key.get_record_key()).unwrap();
     assert!(record.format == RecordFormat::V1 && record.mark.is_some() && record.term.is_some());
     assert_eq!(record.store_ids, [record.store_id].into());
     // `key list` showed 2 and 1 spent leaves, and 16,446 and 4 reserved ones.
     assert_eq!(Vec::from_iter(record.keys.iter().map(|key| key.ceiling)), [16_448, 5]);
-    assert_eq!(record.encode(&key), RELEASED_RECORD);
+    assert_eq!(record.encode(key.get_record_key()), RELEASED_RECORD);
 }
 
 #[test]
