@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
@@ -16,6 +17,11 @@ pub(super) const MAX_TOTAL_BYTES: u64 = 256 << 20;
 
 /// The memory of an open request, besides its head, its body and its reply.
 pub(super) const STREAM_OVERHEAD_BYTES: u64 = 4 << 10;
+
+/// The slowest transfer of a body or a reply.
+pub(super) const MIN_BYTES_PER_SECOND: u64 = 16 << 10;
+/// How long a closing connection may take to finish its requests.
+pub(super) const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The sum over all accounts.
 #[derive(Default)]
@@ -37,6 +43,8 @@ pub(super) struct Account {
     /// Bytes of all replies so far, and those of them that were written or discarded.
     queued_bytes: AtomicU64,
     written_bytes: AtomicU64,
+    /// When the slowest allowed client has read the written replies.
+    read_deadline: Mutex<Instant>,
 }
 
 /// Bytes that count toward an account until this is dropped.
@@ -48,6 +56,7 @@ pub(super) struct Charge {
 /// The unwritten part of a reply's body. It holds its memory's charge until it is dropped.
 pub(super) struct ReplyBuffer {
     bytes: Bytes,
+    total_len: u64,
     charge: Charge,
     _allocation: Option<Arc<Allocation>>,
 }
@@ -69,7 +78,19 @@ impl Account {
             held_bytes,
             queued_bytes,
             written_bytes,
+            read_deadline: Instant::now().into(),
         }
+    }
+
+    /// Returns whether no request is open, and no reply can still be on its way to the client.
+    pub fn is_finished(&self, now: Instant) -> bool {
+        self.get_held_bytes() == 0 && now >= *self.read_deadline.lock()
+    }
+
+    fn record_written_reply(&self, now: Instant, len: u64) {
+        let mut deadline = self.read_deadline.lock();
+        let duration = Duration::from_micros(len * 1_000_000 / MIN_BYTES_PER_SECOND);
+        *deadline = (now.max(*deadline) + duration).min(now + DRAIN_TIMEOUT);
     }
 
     /// Returns who pays for the connection's polls.
@@ -124,7 +145,7 @@ impl ReplyBuffer {
         if allocation.is_none() {
             charge.add_bytes(bytes.len() as u64);
         }
-        Self { bytes, charge, _allocation: allocation }
+        Self { total_len: bytes.len() as u64, bytes, charge, _allocation: allocation }
     }
 }
 
@@ -146,5 +167,24 @@ impl Buf for ReplyBuffer {
 impl Drop for ReplyBuffer {
     fn drop(&mut self) {
         self.advance(self.remaining());
+        self.charge.account.record_written_reply(Instant::now(), self.total_len);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn connection_is_finished_only_once_the_slowest_client_has_read_its_replies() {
+        let (account, start) = (Arc::new(Account::new(0, Arc::default())), Instant::now());
+        assert!(account.is_finished(start));
+        let bytes = Bytes::from(vec![0; 5 * MIN_BYTES_PER_SECOND as usize]);
+        let write_reply = || drop(ReplyBuffer::new(bytes.clone(), account.create_charge(0), None));
+        (0..2).for_each(|_| write_reply());
+        assert!(!account.is_finished(start + Duration::from_secs(9)));
+        assert!(account.is_finished(Instant::now() + Duration::from_secs(10)));
+        (0..100).for_each(|_| write_reply());
+        assert!(account.is_finished(Instant::now() + DRAIN_TIMEOUT));
     }
 }

@@ -15,6 +15,7 @@ use sha2::{Digest, Sha256};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::account::MIN_BYTES_PER_SECOND;
 use super::budgets::WIDE_WINDOW_BYTES;
 use super::extract::Caller;
 use super::headers::find_content_digest;
@@ -36,7 +37,6 @@ const MAX_QUEUED_CHUNK_COUNT: usize = 32;
 const GATHER_TIMEOUT: Duration = Duration::from_millis(2);
 /// A body must not stall for this long, nor fall further behind `MIN_BYTES_PER_SECOND`.
 pub(super) const BODY_TIMEOUT: Duration = Duration::from_secs(10);
-pub(super) const MIN_BYTES_PER_SECOND: u64 = 16 << 10;
 
 /// Receives the message of a request to sign with `key_name`.
 pub(super) async fn receive_message(

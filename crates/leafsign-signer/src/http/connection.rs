@@ -20,7 +20,8 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use super::body::{BODY_TIMEOUT, MIN_BYTES_PER_SECOND};
+use super::account::{DRAIN_TIMEOUT, MIN_BYTES_PER_SECOND};
+use super::body::BODY_TIMEOUT;
 use super::http2::serve_http2;
 use super::requests::{Connection, MAX_HEADER_BYTES};
 use crate::metered_socket::MeteredSocket;
@@ -32,8 +33,6 @@ const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(620);
 /// After SIGTERM, connections serve for this long, so that requests already sent are not cut off.
 const DRAIN_GRACE_PERIOD: Duration = Duration::from_millis(200);
-/// How long a closing connection may take to finish its requests.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Turns sockets into served connections.
 pub(super) struct Acceptor {

@@ -174,11 +174,12 @@ fn send_continue(sender: &mut SendResponse<ReplyBuffer>) {
 }
 
 /// A graceful shutdown waits for the answer to a PING, which a client that is paused, gone or not
-/// reading never sends. The final GOAWAY then tells it which of its requests to repeat.
+/// reading never sends. The final GOAWAY then tells it which of its requests to repeat. A frame
+/// that arrives after the close resets the connection, which would discard an unread reply.
 async fn wait_for_last_request(connection: &Connection) {
     loop {
         tokio::time::sleep(2 * ATTEMPT_TIMEOUT).await;
-        if connection.account.get_held_bytes() == 0 {
+        if connection.account.is_finished(std::time::Instant::now()) {
             return;
         }
     }
