@@ -174,7 +174,9 @@ pub fn record_change_progress(
     output_directory: &Path,
     change: &UnfinishedChange,
 ) -> anyhow::Result<()> {
-    if UnfinishedChange::load(output_directory)?.is_some_and(|saved| saved != *change) {
+    let Some(saved) = UnfinishedChange::load(output_directory)? else { return Ok(()) };
+    let change = change.continue_change(Some(&saved));
+    if change != saved {
         let addresses = change.select_addresses(&read_ledger_addresses(output_directory)?);
         write_operator_files(output_directory, addresses)?;
         change.save(output_directory)?;
@@ -213,7 +215,9 @@ pub fn write_new_nodes(
     );
     if !added_slots.is_empty() || addresses != spec.list_ledger_addresses() {
         write_operator_files(output_directory, change.select_addresses(&addresses))?;
-        change.save(output_directory)?;
+        change
+            .continue_change(UnfinishedChange::load(output_directory)?.as_ref())
+            .save(output_directory)?;
     }
     registry.set_ledger_addresses(addresses)?;
     spec.get_head_placement().save(output_directory)?;

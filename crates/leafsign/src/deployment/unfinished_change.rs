@@ -33,12 +33,32 @@ pub struct UnfinishedChange {
     pub store_urls: Vec<String>,
     /// The stores of the new spec, while no move to them can have begun.
     pub unused_store_urls: Vec<String>,
+    /// The stores before the change's first run.
+    pub first_store_urls: Vec<String>,
 }
 
 impl UnfinishedChange {
-    pub(super) fn load(output_directory: &Path) -> anyhow::Result<Option<Self>> {
+    pub fn load(output_directory: &Path) -> anyhow::Result<Option<Self>> {
         let path = get_marker_path(output_directory);
         Ok(path.exists().then(|| load_toml(&path)).transpose()?)
+    }
+
+    /// Returns this observation as the continuation of `saved`.
+    pub(super) fn continue_change(&self, saved: Option<&Self>) -> Self {
+        Self { first_store_urls: saved.unwrap_or(self).first_store_urls.clone(), ..self.clone() }
+    }
+
+    /// Returns a warning if the files do not get the stores of `spec`.
+    pub fn describe_ignored_stores(&self, spec: &Spec) -> Option<String> {
+        let (urls, spec_urls) = (self.choose_stores(spec).0, spec.get_store_layout().record_urls);
+        (compute_store_ids(&urls) != compute_store_ids(&spec_urls)).then(|| {
+            format!(
+                "the files have the stores that the cluster last used ({}), not those of the spec. To start a \
+                 generation on the spec's stores, list exactly the ledgers of operator.toml in it, and pass \
+                 --move-ledgers",
+                urls.join(", ")
+            )
+        })
     }
 
     pub(super) fn save(&self, output_directory: &Path) -> anyhow::Result<()> {
@@ -94,10 +114,10 @@ impl UnfinishedChange {
     }
 
     /// Returns the stores, and by slot the index of its head's store. A spec with other stores than
-    /// the cluster has or was to get names those of a move, or of a new generation.
+    /// the cluster has, had or was to get names those of a move, or of a new generation.
     fn choose_stores(&self, spec: &Spec) -> (Vec<String>, Vec<usize>) {
         let layout = spec.get_store_layout();
-        let is_known = [&self.store_urls, &self.unused_store_urls]
+        let is_known = [&self.store_urls, &self.unused_store_urls, &self.first_store_urls]
             .iter()
             .any(|urls| compute_store_ids(urls) == compute_store_ids(&layout.record_urls));
         let urls = if is_known { &self.store_urls } else { &layout.record_urls };

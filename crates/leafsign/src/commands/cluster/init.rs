@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 
 use crate::deployment::{
-    Changes, DirectoryLock, OPERATOR_FILE, OPERATORS, Report, Spec, has_authority,
-    load_deployed_spec, read_ledger_addresses, write_deployment,
+    Changes, DirectoryLock, OPERATOR_FILE, OPERATORS, Report, Spec, UnfinishedChange,
+    has_authority, load_deployed_spec, read_ledger_addresses, write_deployment,
 };
 use crate::files::get_parent_directory;
 use crate::operator::OperatorOptions;
@@ -58,7 +58,7 @@ pub fn run_init(args: InitArgs, options: &GlobalOptions) -> anyhow::Result<()> {
         layout.check_head_placement().map_err(anyhow::Error::msg)?;
     }
     let report = write_deployment(&spec, &args.output_directory, &changes)?;
-    warn_of_unfinished_change(&changes, &args.output_directory);
+    warn_of_unfinished_change(&spec, &changes, &args.output_directory)?;
     for store in spec.reservation_stores.iter().filter(|store| store.is_unverified_database()) {
         eprintln!(
             "warning: anyone on the path to {store} can forge its responses; add \
@@ -105,7 +105,7 @@ pub async fn run_replace(args: ReplaceArgs, options: &GlobalOptions) -> anyhow::
         );
     }
     let report = write_deployment(&spec, directory, &changes)?;
-    warn_of_unfinished_change(&changes, directory);
+    warn_of_unfinished_change(&spec, &changes, directory)?;
     let operator_names = OPERATORS.map(|(_, name)| name).into_iter();
     let replaced_operators = operator_names.filter(|name| args.nodes.iter().any(|it| it == name));
     let mut next_steps = Vec::from_iter(replaced_operators.map(|name| {
@@ -125,14 +125,24 @@ pub async fn run_replace(args: ReplaceArgs, options: &GlobalOptions) -> anyhow::
     print_report(&spec, directory, &report, &next_steps.join("\n"), options)
 }
 
-fn warn_of_unfinished_change(changes: &Changes, directory: &Path) {
-    if changes.keeps_layout(directory) {
+fn warn_of_unfinished_change(
+    spec: &Spec,
+    changes: &Changes,
+    directory: &Path,
+) -> anyhow::Result<()> {
+    if let Some(change) =
+        UnfinishedChange::load(directory)?.filter(|_| changes.keeps_layout(directory))
+    {
         eprintln!(
             "warning: a `leafsign cluster apply` is unfinished. Until it has finished, the files list the \
              ledgers of its last step, and the nodes that this spec lacks are neither revoked nor renewed. Copy \
              their directories too."
         );
+        if let Some(warning) = change.describe_ignored_stores(spec) {
+            eprintln!("warning: {warning}");
+        }
     }
+    Ok(())
 }
 
 /// Returns the output of `cluster init` that holds the operator's file.

@@ -38,7 +38,8 @@ impl Observation {
     pub fn get_unfinished_change(&self, target_urls: &[String]) -> UnfinishedChange {
         let StoreLayout { record_urls: store_urls, head_urls } = self.get_state().layout;
         let (regions, unused_store_urls) = (self.leader.regions.0.clone(), target_urls.to_vec());
-        UnfinishedChange { head_urls, regions, store_urls, unused_store_urls }
+        let first_store_urls = store_urls.clone();
+        UnfinishedChange { head_urls, regions, store_urls, unused_store_urls, first_store_urls }
     }
 
     pub fn get_slots(&self) -> SlotSet {
