@@ -13,8 +13,9 @@ use leafsign_protocol::Slot;
 use leafsign_protocol::operator::ReplicaStatus;
 use serde::{Deserialize, Serialize};
 
-use super::registry::AUTHORITY_DIRECTORY;
+use super::registry::{AUTHORITY_DIRECTORY, CONFIG_FILE};
 use crate::files::{SECRET_MODE, replace_file};
+use crate::node::STORES_FIELD;
 
 const PLACEMENT_FILE: &str = "heads.toml";
 /// The stores' URLs, one per line. Release 0.5.0 would refuse another field in [`PLACEMENT_FILE`].
@@ -50,8 +51,20 @@ impl HeadPlacement {
             return Ok(None);
         };
         let path = path.with_file_name(ORDER_FILE);
-        let text = path.exists().then(|| read_text(&path)).transpose()?.unwrap_or_default();
-        Ok(Some(placement.with_store_order(text.lines().map(String::from).collect())))
+        let store_urls = match path.exists() {
+            true => read_text(&path)?.lines().map(String::from).collect(),
+            false => placement.read_configured_stores(output_directory),
+        };
+        Ok(Some(placement.with_store_order(store_urls)))
+    }
+
+    /// Release 0.5.0 has saved the order only in the ledgers' files.
+    fn read_configured_stores(&self, output_directory: &Path) -> Vec<String> {
+        let read_stores = |head: &PlacedHead| {
+            let path = output_directory.join(head.slot.to_string()).join(CONFIG_FILE);
+            load_toml::<toml::Table>(&path).ok()?.remove(STORES_FIELD)?.try_into().ok()
+        };
+        self.heads.iter().find_map(read_stores).unwrap_or_default()
     }
 
     /// Returns the placement that a replica has applied.
@@ -257,6 +270,13 @@ mod tests {
         let placement = HeadPlacement::from_urls(format_urls(GROWN.0).iter(), &regions);
         placement.with_store_order(format_urls("abcABC")).save(directory.path()).unwrap();
         let placement = HeadPlacement::load(directory.path()).unwrap().unwrap();
+        // The directory of release 0.5.0 has the order only in a ledger's file.
+        std::fs::remove_file(get_path(directory.path()).with_file_name(ORDER_FILE)).unwrap();
+        let config = format!("{STORES_FIELD} = {:?}", format_urls("abcABC"));
+        replace_file(&directory.path().join("ledger-1").join(CONFIG_FILE), &config, SECRET_MODE)
+            .unwrap();
+        let upgraded = HeadPlacement::load(directory.path()).unwrap().unwrap();
+        assert_eq!(upgraded.store_urls, placement.store_urls);
         let ledgers = [(0, "x"), (3, "x"), (1, "y"), (4, "y"), (2, "z"), (5, "z")];
         let ledgers = ledgers.map(|(slot, region)| (Slot(slot), region));
         for stores in ["aecDBC", "defDEF"] {

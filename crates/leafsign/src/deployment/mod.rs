@@ -32,7 +32,7 @@ use toml::{Table, Value};
 pub use self::heads::HeadPlacement;
 use self::key_files::{KeyFiles, uses_key_file};
 pub use self::lock::DirectoryLock;
-use self::registry::{AUTHORITY_DIRECTORY, KEY_ENCRYPTION_KEY_FILE, Registry};
+use self::registry::{AUTHORITY_DIRECTORY, CONFIG_FILE, KEY_ENCRYPTION_KEY_FILE, Registry};
 pub use self::slots::change_slots;
 pub use self::spec::{Node, Spec};
 pub use self::unfinished_change::{UnfinishedChange, record_store_move};
@@ -50,7 +50,6 @@ pub const OPERATORS: [(Role, &str); 3] = [
     (Role::BackupOperator, "backup-operator"),
     (Role::UnsealOperator, "unseal-operator"),
 ];
-const CONFIG_FILE: &str = "config.toml";
 const HEADER: &str =
     "# Written by `leafsign cluster init`; a rerun overwrites changes to this file.\n";
 

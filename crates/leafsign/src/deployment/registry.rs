@@ -23,6 +23,8 @@ use crate::files::{SECRET_MODE, create_file, replace_file};
 use crate::secrets::generate_secret;
 
 pub const AUTHORITY_DIRECTORY: &str = "authority";
+/// In each node's directory.
+pub(super) const CONFIG_FILE: &str = "config.toml";
 pub const KEY_ENCRYPTION_KEY_FILE: &str = "key-encryption.key";
 const CERTIFICATE_FILE: &str = "ca.pem";
 const KEY_FILE: &str = "ca.key";
