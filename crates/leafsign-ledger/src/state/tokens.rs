@@ -259,6 +259,11 @@ impl Tokens {
         counts.copied().max().unwrap_or(0)
     }
 
+    /// It stays true after the removal of the successor.
+    pub fn is_rotated(&self, credential_id: u64) -> bool {
+        self.successors.contains_key(&credential_id)
+    }
+
     /// Returns the token that has replaced `credential_id` in a rotation, even if it is revoked.
     pub fn find_successor(&self, credential_id: u64) -> Option<&Token> {
         self.get(self.successors.get(&credential_id)?)

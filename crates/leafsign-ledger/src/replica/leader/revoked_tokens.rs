@@ -1,4 +1,4 @@
-//! Removes the old revoked tokens of a team that nears its limit, so that it can rotate for ever.
+//! Removes the old rotated tokens of a team that nears its limit, so that it can rotate for ever.
 //!
 //! A revoked token keeps its secret from being registered again, and names its successor in the response
 //! to a leak. So a team with few tokens keeps all of them, and no count of rotations removes a recent one.
@@ -11,7 +11,7 @@ use crate::state::{ADMIN_TEAM_ID, Decision, LedgerState, Token, TokenKind};
 
 /// A team with at most this many static tokens loses none.
 const RETAINED_TOKEN_COUNT: usize = MAX_SELF_SERVICE_TOKEN_COUNT / 2;
-/// Since a token's creation, and since its rotation.
+/// Since a token's rotation. The state has no time of any other revocation, so such a token stays.
 const RETENTION_MS: u64 = 30 * 86_400_000;
 /// Of teams, and of one team's tokens, per step.
 const MAX_VISITED_COUNT: usize = 256;
@@ -64,8 +64,8 @@ impl RevokedTokenSweep {
 
 fn is_removable(state: &LedgerState, token: &Token, now_ms: u64) -> bool {
     let is_old = |token: &Token| now_ms.saturating_sub(token.created_at_ms) > RETENTION_MS;
-    token.is_revoked
-        && token.get_kind() == TokenKind::Static
+    state.tokens.is_rotated(token.credential_id)
+        && token.is_revoked
         && is_old(token)
         && state.tokens.find_successor(token.credential_id).is_none_or(is_old)
         && !state.has_open_vote(token.credential_id)

@@ -227,8 +227,8 @@ fn check_new_token(
         && state.tokens.count_tokens(team_id, TokenKind::Static) >= MAX_SELF_SERVICE_TOKEN_COUNT
     {
         return Err(Refusal::Forbidden(format!(
-            "the team has {MAX_SELF_SERVICE_TOKEN_COUNT} tokens, including the revoked ones of the \
-             last 30 days, so only an admin can create more"
+            "the team has {MAX_SELF_SERVICE_TOKEN_COUNT} tokens, including revoked ones and those \
+             rotated in the last 30 days, so only an admin can create more"
         )));
     }
     Ok(())

@@ -156,7 +156,9 @@ fn team_rotates_beyond_its_limit_of_tokens_and_keeps_the_rotations_of_30_days() 
     pass_days(&mut harness, 365);
     let count = (0..).take_while(|number| rotate(&mut harness, *number).is_ok()).count();
     assert_eq!(count, 9998);
+    harness.run_admin(ADMIN_TOKEN, revoke_token("camera", TEAM_TOKEN)).unwrap();
     pass_days(&mut harness, 29);
+    assert!(harness.applied.state.tokens.get(&TEAM_TOKEN).is_some(), "a revocation is lost");
     assert!(matches!(rotate(&mut harness, count), Err(Refusal::Forbidden(_))));
     let tokens = &harness.applied.state.tokens;
     assert!(tokens.find_last_successor(create_hash(0).to_credential_id()).is_some());
