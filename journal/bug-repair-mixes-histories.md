@@ -55,7 +55,7 @@ Misplaced records from before release 0.4.0 are valid, so the command leaves the
 The command did not help a replica on which someone had run the old `dd`. Its own checksum of the span is the only proof of the right bytes, and no single copy has them: the peers lack the lost record, and the replica lacks those after the fork.
 
 Before a damaged span gets a placeholder, its valid records are now compared with the index. If one contradicts it, the span gets none, so no foreign record is indexed, and the replica requests the span from its start. It writes the peer's records, and keeps its own bytes where the peer has a placeholder, if the result has the span's checksum (`archive/foreign_spans.rs`).
-If a whole copy does not give that checksum, the span counts as ordinary damage again. That happens if the copied segment lacks the lost record too. Requesting every damaged span from its start was rejected, since each ordinary lost record would then be reported at a second offset.
+If a whole copy does not give that checksum, the span counts as ordinary damage again. That happens if the copied segment lacks the lost record too, and the foreign records then stay, which is a known issue. The span also counts as ordinary damage after ten steps of the scrub in which no peer has supplied it. The first version waited for ever, and a model-made test that overwrote every replica's segment got 503 for all requests. Requesting every damaged span from its start was rejected, since each ordinary lost record would then be reported at a second offset.
 
 ## Other shortcomings of the command
 

@@ -28,9 +28,9 @@ const MAX_CACHED_COUNT: usize = 16;
 pub struct Checksums {
     segments: Arc<Segments>,
     pub table: SpanTable,
-    /// By the start of each damaged span that was compared with the index: the offset to request from a peer,
-    /// while the span counts as foreign.
-    pub foreign_spans: Mutex<BTreeMap<u64, Option<u64>>>,
+    /// By the start of each damaged span that was compared with the index: while the span counts as
+    /// foreign, the offset to request from a peer, and the count of the scrub's steps in which none has supplied it.
+    pub foreign_spans: Mutex<BTreeMap<u64, Option<(u64, u32)>>>,
     checkpoint_lens: Mutex<VecDeque<u64>>,
     /// The spans that [`Checksums::find_mismatch`] need not read again.
     cached_spans: Mutex<VecDeque<Span>>,

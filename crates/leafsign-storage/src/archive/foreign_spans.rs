@@ -11,7 +11,21 @@ use super::record::{ArchiveRecord, has_placeholder, is_placeholder_frame, parse_
 use super::span_table::Span;
 use crate::Result;
 
+/// A peer needs a few steps of its own scrub to put a placeholder in its copy.
+const MAX_FAILURE_COUNT: u32 = 10;
+
 impl ArchiveReader {
+    /// Call it if no peer has supplied `offset` in a step of the scrub. If every replica has the foreign
+    /// records, none ever does, so the span then counts as ordinary damage, and gets its placeholder.
+    pub(super) fn record_foreign_span_failure(&self, offset: u64) {
+        for request in self.catalog.checksums.foreign_spans.lock().values_mut() {
+            request.take_if(|(requested_offset, failure_count)| {
+                *failure_count += u32::from(*requested_offset == offset);
+                *failure_count >= MAX_FAILURE_COUNT
+            });
+        }
+    }
+
     /// Returns whether a valid record contradicts the index near the damage at `offset`, and no peer's copy of
     /// that span has excluded a repair yet. [`Self::list_damage`] then has an offset in the span.
     pub(super) fn is_foreign_span(&self, offset: u64) -> Result<bool> {
@@ -29,7 +43,7 @@ impl ArchiveReader {
         if is_foreign {
             tracing::error!(offset = span.start, "a damaged span has records of another history");
         }
-        spans.lock().insert(span.start, is_foreign.then_some(span.start));
+        spans.lock().insert(span.start, is_foreign.then_some((span.start, 0)));
         Ok(is_foreign)
     }
 
@@ -37,7 +51,11 @@ impl ArchiveReader {
     /// they are left to the repair of single records.
     pub(super) fn repair_foreign_span(&self, offset: u64, records: &[u8]) -> Result<bool> {
         let spans = &self.catalog.checksums.foreign_spans;
-        let start = spans.lock().iter().find(|it| *it.1 == Some(offset)).map(|it| *it.0);
+        let start = spans
+            .lock()
+            .iter()
+            .find(|it| it.1.is_some_and(|request| request.0 == offset))
+            .map(|it| *it.0);
         let Some(start) = start else {
             return match self.catalog.segments.is_misplaced(offset)
                 && has_placeholder(records, offset)
@@ -52,7 +70,7 @@ impl ArchiveReader {
             spans.lock().insert(start, None);
         } else if is_placeholder_frame(records) {
             // A peer sends nothing after a placeholder at the requested offset.
-            spans.lock().insert(start, Some(received_end));
+            spans.lock().insert(start, Some((received_end, 0)));
         }
         Ok(true)
     }

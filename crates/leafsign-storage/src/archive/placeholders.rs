@@ -54,6 +54,7 @@ impl ArchiveReader {
     }
 
     fn overlay_damage(&self, offset: u64, allows_unknown: bool) -> Result<bool> {
+        self.record_foreign_span_failure(offset);
         let (segments, mut is_inserted) = (&self.catalog.segments, false);
         let (mut start, mut record_starts) =
             (self.find_record_start(offset)?, RecordStarts::default());

@@ -107,7 +107,8 @@ impl ArchiveReader {
             }
         }
         offsets.extend(self.list_lost_starts());
-        offsets.extend(self.catalog.checksums.foreign_spans.lock().values().flatten());
+        offsets
+            .extend(self.catalog.checksums.foreign_spans.lock().values().flatten().map(|it| it.0));
         Ok(offsets)
     }
 
