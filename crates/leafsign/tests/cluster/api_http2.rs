@@ -53,12 +53,16 @@ fn answers_a_burst_of_bodies_whose_short_frames_do_not_end_their_streams() {
             response
         };
         read_signature(send_message(b"message").await.unwrap()).await;
-        let responses = Vec::from_iter((0..1000).map(|_| send_message(b"message")));
-        for response in responses {
-            let response = timeout(WAIT_TIMEOUT, response).await.unwrap().unwrap();
-            // The burst can overload a slow machine.
-            if response.status() != 503 {
-                verify_hss(&public_key, b"message", &read_signature(response).await).unwrap();
+        // The burst can overload a slow machine. It then needs another one, to verify any signature.
+        let (started_at, mut signature_count) = (std::time::Instant::now(), 0);
+        while signature_count == 0 {
+            assert!(started_at.elapsed() < WAIT_TIMEOUT, "every reply of every burst is a 503");
+            for response in Vec::from_iter((0..1000).map(|_| send_message(b"message"))) {
+                let response = timeout(WAIT_TIMEOUT, response).await.unwrap().unwrap();
+                if response.status() != 503 {
+                    verify_hss(&public_key, b"message", &read_signature(response).await).unwrap();
+                    signature_count += 1;
+                }
             }
         }
     });

@@ -19,6 +19,7 @@ from typing import Any
 
 from playwright.sync_api import (
     Browser,
+    Error,
     FilePayload,
     Page,
     Route,
@@ -194,6 +195,17 @@ def request_approval(name: str) -> str:
     return str(run_command(f"approval request --key rom {digest}={name}", os.environ["REQUESTER_TOKEN"])["id"])
 
 
+def pause_clock(page: Page) -> None:
+    """On a busy machine, the chosen time can have passed when the page gets it."""
+    while True:
+        try:
+            page.clock.pause_at(page.evaluate("() => Date.now()") / 1000 + 1)
+            return
+        except Error as error:
+            if "Cannot fast-forward to the past" not in error.message:
+                raise
+
+
 def check_votes(page: Page, other_token: str) -> None:
     dialog, result = page.locator("dialog"), page.locator("#vote-result")
     names = ["rejected", "completed", "own\u3164\ufe0f", "void"]
@@ -205,7 +217,7 @@ def check_votes(page: Page, other_token: str) -> None:
     expect(page.locator("#approval-list")).to_contain_text(change)
 
     # The list must not refresh before the click.
-    page.clock.pause_at(page.evaluate("() => Date.now()") / 1000 + 1)
+    pause_clock(page)
     run_command(f"approval reject {rejected_id}")
     open_review(page, rejected_id)
     expect(dialog.locator(".badge")).to_have_text("rejected")
@@ -267,9 +279,10 @@ def release_request(page: Page, routes: list[Route]) -> None:
 
 def check_late_replies(page: Page) -> None:
     dialog, (first_id, second_id) = page.locator("dialog"), map(request_approval, ["first", "second"])
+    # The reload then ends any refresh, whose reply `release_request` would take for its own.
+    pause_clock(page)
     page.reload()
     expect(page.locator("article")).to_have_count(4)
-    page.clock.pause_at(page.evaluate("() => Date.now()") / 1000 + 1)
 
     routes = hold_request(page, f"**/v1/approvals/{first_id}")
     page.locator("article", has_text=first_id).get_by_role("button").click()

@@ -147,6 +147,7 @@ fn copies_have_no_effect_across_the_upgrade_from_the_previous_release() {
     });
     history.check_calls();
     assert_eq!(send_call(&api, "freeze", &format!("{earlier_time_ms}:unsent")), 503);
+    assert!(!is_frozen(&api), "the expired call has frozen the key");
     history.check_calls();
     // The signer and this command still run the previous release.
     let binary = get_previous_binary();

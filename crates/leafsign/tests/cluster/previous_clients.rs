@@ -12,14 +12,18 @@ fn previous_release_is_told_to_upgrade_for_a_list_with_a_new_role() {
     fixture.run_shell(&format!(
         "leafsign team create boot; leafsign token create boot > token
         {binary} token revoke - < token; {binary} login-rule list
-        leafsign token create boot --role maintainer
+        leafsign token create boot > token; leafsign token create boot --role maintainer
         leafsign login-rule create people --team boot --role signer --issuer https://id.example \
             --audience client --claim groups=boot"
     ));
-    for command in ["token list boot", "login-rule list"] {
+    for command in ["token list boot", "login-rule list", "token revoke - < token"] {
         let error = fixture.find_error(&format!("{binary} {command}")).unwrap();
         assert!(error.contains("upgrade the client"), "{error}");
     }
+    // The refused revocation has left the token valid, and this release's command ends it.
+    let list_keys = "LEAFSIGN_TOKEN=$(cat token) leafsign key list";
+    fixture.run_shell(&format!("{list_keys}; leafsign token revoke - < token"));
+    fixture.assert_failure(list_keys, 1, "HTTP 401");
 }
 
 #[test]

@@ -54,6 +54,7 @@ fn restore_with_short_timeout() -> bool {
     let output = fixture.run_shell(&format!("{RECOVER} --timeout 15 2>&1 || true"));
     let is_unsealed = output.contains("The ledger is unsealed");
     assert!(is_unsealed || output.contains("has made no progress"), "{output}");
+    println!("{output}");
     check_admin_token(&fixture, &output);
     is_unsealed
 }

@@ -50,27 +50,20 @@ fn status_lists_each_signer_that_shares_a_certificate() {
     wait_until("the stopped copy has no row", || (list_rows().len() == 2).then_some(()));
 }
 
-/// Starts the only signer on this build while ledger-0 is frozen, and asserts that it can sign within 1 s.
-///
-/// A wait for the frozen replica delays every start, and a busy machine only some. So the fastest one counts.
+/// Starts the only signer on this build while ledger-0 is frozen, and asserts that it signs within 1 s.
 fn assert_signer_starts_quickly(builder: ClusterBuilder<'_>) {
-    const MAX_START_COUNT: usize = 20;
-    let mut fixture = Fixture::start_with(builder.signer_count(1), "h10w4");
+    let mut fixture = Fixture::start_with(builder.signer_count(1), "h5w4");
     fixture.cluster.get_ledger(0).pause();
     wait_until("the other replicas serve", || fixture.sign_on(0, "before").ok());
     fixture.cluster.get_signer(0).terminate();
     fixture.cluster.set_binary(env!("CARGO_BIN_EXE_leafsign").as_ref());
-    let (signer, mut durations) = (fixture.cluster.get_signer(0), Vec::new());
-    while durations.last().is_none_or(|duration| *duration >= Duration::from_secs(1)) {
-        assert!(durations.len() < MAX_START_COUNT, "the signer needed {durations:?}");
-        let start_time = Instant::now();
-        signer.start();
-        fixture.cluster.wait_for_signers(&[signer]);
-        fixture.sign_on(0, &format!("after-{}", durations.len())).unwrap();
-        durations.push(start_time.elapsed());
-        signer.terminate();
-    }
-    println!("the signer signed {durations:?} after its starts");
+    let start_time = Instant::now();
+    fixture.cluster.get_signer(0).start();
+    fixture.cluster.wait_for_signers(&[fixture.cluster.get_signer(0)]);
+    fixture.sign_on(0, "after").unwrap();
+    let duration = start_time.elapsed();
+    println!("the signer signed {duration:?} after its start");
+    assert!(duration < Duration::from_secs(1), "the signer needed {duration:?}");
 }
 
 #[test]
