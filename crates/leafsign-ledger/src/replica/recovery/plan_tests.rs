@@ -16,7 +16,7 @@ use crate::reservations::{
 };
 use crate::state::tests::fixture::*;
 use crate::state::{
-    CeilingId, Decision, EpochStart, PROVISIONAL_VERSION, Seal, SectorState, Verdict,
+    CallClock, CeilingId, Decision, EpochStart, PROVISIONAL_VERSION, Seal, SectorState, Verdict,
 };
 use crate::{KeyEncryptionKey, ReplicaConfig};
 
@@ -606,5 +606,23 @@ fn restore_covers_its_whole_past_if_a_new_head_stands_beside_an_unreachable_one(
         }
         let restored = apply_plan(&backup, plan_restore(&report, &backup).unwrap());
         assert_eq!(restored.state.is_covered(lost.get_mark().position), expected);
+    }
+}
+
+/// A repeated tag would let a call of the lost history take effect after the restore.
+#[test]
+fn chooses_an_epoch_whose_tag_follows_that_of_the_highest_known_one() {
+    let fixture = create_signed_ledger();
+    let stored_epoch = fixture.state.header.epoch;
+    let later_epoch = Epoch { number: stored_epoch.number + 5, nonce: 77 };
+    for previous in [stored_epoch, later_epoch] {
+        let mut report = create_report(Some(&fixture));
+        report.nodes.observed.highest_epoch = previous;
+        for (generation, nonce) in (0..3).flat_map(|it| (0..128).map(move |nonce| (it, nonce))) {
+            let (request, certificate) = (create_request(generation), Default::default());
+            let recovery = Recovery::Restore { request, certificate, is_dry_run: false };
+            let epoch = choose_epoch(&report, &recovery, report.nodes.wall_time_ms, nonce);
+            assert_eq!(epoch, CallClock::assign_next_tag(epoch, previous), "nonce {nonce}");
+        }
     }
 }
