@@ -19,7 +19,7 @@ Three replicas on loopback, with the most approvals for 100 teams, a checkpoint 
 | Peak of a start | 709 | 710 |
 | Peak of a catch-up | 979 | 589 |
 
-**What remains.** Up to four unconfirmed checkpoints and eight exported ones are bounded by their count, and not by their bytes. The leader's additional 240 MB were not traced.
+**What remains.** Up to four unconfirmed checkpoints and eight exported ones are bounded by their count, and not by their bytes. `known_issue_limits_the_bytes_of_unconfirmed_checkpoints` shows the former. The leader's additional 240 MB were not traced.
 
 ## The catch-up
 

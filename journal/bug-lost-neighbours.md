@@ -49,6 +49,11 @@ A list takes about 5 bytes per record of the prefix. The scrub reads the prefix 
 - A block that was damaged before its segment was listed has only the earlier proofs. Nothing can supply better ones afterwards.
 - Another history's block of entry hashes on most replicas is still anchored. No chain covers those hashes, and the entries are gone. A true mark beside a foreign block looks like a foreign mark beside a true block, which is the evidence of a rollback. Ignoring every mismatch in the prefix would end that detection, so it was rejected. `known_issue_denies_no_own_mark_with_the_entry_hashes_of_another_history` shows the case.
 
+**An accepted loss needs a second acceptance.** A model-made test on real processes lost one binding of the prefix, accepted that loss, and restored a backup that `verify-backup` called intact. The old keys and the audit log got 503 until `cluster accept-archive`. A replaced disk fails its verification too.
+`accept-lost-records` leaves the anchor as it is, so no later copy has the hash of the placeholder's block. `work/prefix/check.rs` fails on any placeholder, and the check of the index stops at that block. Skipping accepted placeholders is no fix, since the audit chain cannot be computed without the lost binding, and nothing would then prove the other records.
+A fix needs a proof that a new copy can check. For example, the acceptance could log a second digest, of the block hashes with the placeholders, from replicas that have proven the adjacent records. That changes the log and the state, and needs equal placeholders on all replicas. It is not designed further.
+`known_issue_verifies_a_restored_prefix_with_an_accepted_loss` and `known_issue_verifies_a_prefix_with_an_accepted_loss_on_a_replaced_disk` show both cases.
+
 ## Tests
 
 `tests/archive/prefix/neighbours.rs` and `saves_no_tail_index_from_a_cut_run_that_a_record_contradicts` in `leafsign-storage`, and `gives_no_verdict_on_a_mark_in_a_repeated_block_that_was_accepted` in `leafsign-ledger`.

@@ -123,6 +123,17 @@ fn refuses_a_change_when_the_replicas_clocks_jump_ahead_of_its_own() {
     assert!(!is_change_refused_after(|harness| harness.time.wall_ms += 100));
 }
 
+/// After a resumption, the clocks of the other two replicas would show the same step.
+#[test]
+#[should_panic(expected = "known issue: a step of one replica's clock refuses a waiting change")]
+fn known_issue_keeps_a_change_when_only_one_replica_clock_steps() {
+    assert!(!is_change_refused_after(|harness| harness.replicas[1].clock_lead_ms = 100));
+    assert!(
+        !is_change_refused_after(|harness| harness.replicas[1].clock_lead_ms = 400),
+        "known issue: a step of one replica's clock refuses a waiting change"
+    );
+}
+
 /// The original has used only the link that carried its answer.
 #[test]
 fn refuses_a_change_when_one_link_resets_across_a_pause() {

@@ -150,19 +150,25 @@ fn empty_replica_and_restored_backup_verify_against_the_anchor() {
     });
 }
 
+/// Overwrites one binding of a verified prefix on every replica. Returns the requests of the others.
+fn overwrite_verified_binding(world: &mut World) -> Outcome<Vec<Request>> {
+    let (mut requests, prefix) = fill_prefix(world)?;
+    assert_repaired(world, &requests[..1], &prefix)?;
+    world.run_for(10_000)?;
+    let ranges = world.list_prefix_records(Slot(0), is_binding);
+    for slot in world.list_slots() {
+        world.overwrite_prefix(slot, ranges[20].start as u64, &prefix[ranges[19].clone()]);
+    }
+    requests.remove(20);
+    assert_signed(world, &requests[15..25])?;
+    Ok(requests)
+}
+
 /// The new disk copies the block with a placeholder, so it never has that block with its hash.
 #[test]
 fn answers_the_retries_beside_a_lost_binding_after_every_disk_was_replaced() {
     assert_passes(&create_prefix_settings(), |world| {
-        let (mut requests, prefix) = fill_prefix(world)?;
-        assert_repaired(world, &requests[..1], &prefix)?;
-        world.run_for(10_000)?;
-        let ranges = world.list_prefix_records(Slot(0), is_binding);
-        for slot in world.list_slots() {
-            world.overwrite_prefix(slot, ranges[20].start as u64, &prefix[ranges[19].clone()]);
-        }
-        requests.remove(20);
-        assert_signed(world, &requests[15..25])?;
+        let requests = overwrite_verified_binding(world)?;
         for slot in world.list_slots() {
             world.inject_fault(Fault::EraseDisks(vec![NodeId::Replica(slot)]));
             world.run_for(20_000)?;
@@ -176,6 +182,61 @@ fn answers_the_retries_beside_a_lost_binding_after_every_disk_was_replaced() {
         assert_signed(world, &requests)?;
         world.forget_sign_requests();
         Ok(())
+    });
+}
+
+/// Returns the requests of the other bindings.
+fn accept_lost_binding(world: &mut World) -> Outcome<Vec<Request>> {
+    let requests = overwrite_verified_binding(world)?;
+    // The final check would retry the lost binding.
+    world.forget_sign_requests();
+    assert!(world.run_until(20_000, |world| {
+        world.list_statuses().all(|status| !status.placeholder_ranges.0.is_empty())
+    })?);
+    let leader = world.list_statuses().find(|status| status.leader == Some(status.id.slot));
+    let (slot, ranges) = leader.map(|it| (it.id.slot, it.placeholder_ranges.0.clone())).unwrap();
+    let reply = world.call_replica(slot, OperatorRequest::AcceptLostRecords { ranges })?;
+    reply.expect("every replica lacks the binding");
+    world.run_for(2000)?;
+    assert!(world.are_archives_verified());
+    sign(world, MAIN_KEY)?;
+    Ok(requests)
+}
+
+fn assert_verified_without_acceptance(world: &mut World) -> Outcome {
+    assert!(world.run_until(30_000, |world| {
+        world.find_failed_verification().is_some()
+            || world.are_all_replicas_ready() && world.are_archives_verified()
+    })?);
+    assert_eq!(
+        world.find_failed_verification(),
+        None,
+        "known issue: an accepted loss fails the verification of the prefix"
+    );
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: an accepted loss fails the verification of the prefix")]
+fn known_issue_verifies_a_restored_prefix_with_an_accepted_loss() {
+    assert_passes(&create_prefix_settings(), |world| {
+        let requests = accept_lost_binding(world)?;
+        take_backup(world)?;
+        restore_backup(world, 1)?;
+        assert_verified_without_acceptance(world)?;
+        assert_signed(world, &requests)
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: an accepted loss fails the verification of the prefix")]
+fn known_issue_verifies_a_prefix_with_an_accepted_loss_on_a_replaced_disk() {
+    assert_passes(&create_prefix_settings(), |world| {
+        let requests = accept_lost_binding(world)?;
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Replica(Slot(1))]));
+        world.run_for(20_000)?;
+        assert_verified_without_acceptance(world)?;
+        assert_signed(world, &requests)
     });
 }
 

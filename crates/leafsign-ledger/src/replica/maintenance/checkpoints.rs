@@ -194,6 +194,27 @@ mod tests {
         assert_eq!(checkpoints.get_peer_retention_bytes(), state.len());
     }
 
+    /// Two states suffice: one that waits for the peers' digests, and the latest.
+    #[test]
+    #[should_panic(expected = "known issue: unconfirmed checkpoints have no limit in bytes")]
+    fn known_issue_limits_the_bytes_of_unconfirmed_checkpoints() {
+        // The checkpoints share this buffer, and nothing touches its pages.
+        let state = bytes::Bytes::from(vec![0; 256 << 20]);
+        let mut checkpoints = encode_checkpoints(&[]);
+        for index in [10, 20, 30, 40] {
+            let checkpoint = Checkpoint { state: state.clone(), ..create_checkpoint(index, &[]) };
+            checkpoints.record_encoded(checkpoint, create_digest(index, 1));
+            assert_eq!(take_confirmed_index(&mut checkpoints, 3), None);
+        }
+        let retained_len: usize = checkpoints.unconfirmed.iter().map(|it| it.state.len()).sum();
+        assert!(
+            retained_len <= 2 * state.len(),
+            "known issue: unconfirmed checkpoints have no limit in bytes: {retained_len} retained"
+        );
+        checkpoints.record_peer_digest(Slot(1), create_digest(40, 1));
+        assert_eq!(take_confirmed_index(&mut checkpoints, 3), Some(40));
+    }
+
     #[test]
     fn waits_for_a_third_digest_after_a_mismatch() {
         let mut checkpoints = encode_checkpoints(&[10]);
