@@ -21,4 +21,4 @@ One file for many trees would also save the files' creation, but needs a new for
 
 **Not verified.** The run was not repeated.
 
-**Test.** `syncs_thousands_of_new_files_without_a_call_for_each`
+**Tests.** `syncs_thousands_of_new_files_without_a_call_for_each` would also pass without any sync. So `calls_syncfs_for_thousands_of_files_and_returns_its_error` checks the system call, and `keeps_thousands_of_synced_files_after_a_power_loss` checks on the in-memory file system that every new file is synced.

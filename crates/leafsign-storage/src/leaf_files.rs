@@ -261,6 +261,22 @@ mod tests {
     }
 
     #[test]
+    fn keeps_thousands_of_synced_files_after_a_power_loss() {
+        let disk = MemoryFileSystem::new();
+        let files = LeafFiles::open(Arc::new(disk.clone())).unwrap();
+        let slices = Vec::from_iter((0..1100).map(|tree_index| SliceAddress {
+            tree_id: TreeId { tree_index, ..TREE_ID },
+            ..create_address(0)
+        }));
+        slices.iter().for_each(|slice| files.write_slice(slice, b"aabbccdd").unwrap());
+        files.sync().unwrap();
+        let files = LeafFiles::open(Arc::new(disk.copy_synced())).unwrap();
+        for slice in &slices {
+            assert_eq!(files.read_subtrees(slice, 0..4).unwrap(), Some(b"aabbccdd".to_vec()));
+        }
+    }
+
+    #[test]
     fn reads_only_the_intact_subtrees_of_the_same_slice() {
         let disk = MemoryFileSystem::new();
         let files = LeafFiles::open(Arc::new(disk.clone())).unwrap();

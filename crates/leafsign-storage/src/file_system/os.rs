@@ -111,7 +111,7 @@ impl FileSystem for OsFileSystem {
             return super::sync_each_file(self, names);
         }
         let result = rustix::fs::syncfs(&self.directory.handle).map_err(io::Error::from);
-        result.map_err(describe_error("sync", &self.directory.path))?;
+        result.map_err(describe_error("sync the file system of", &self.directory.path))?;
         self.sync_directory()
     }
 }
@@ -152,4 +152,23 @@ impl File for OsFile {
 
 fn describe_error(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> StorageError {
     move |cause| StorageError::from_io(operation, path.display(), cause)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use rustix::fs::{Mode, OFlags};
+
+    use super::*;
+
+    /// `syncfs` fails on an `O_PATH` descriptor, so the error shows that it was called.
+    #[test]
+    fn calls_syncfs_for_thousands_of_files_and_returns_its_error() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().to_owned();
+        let handle = rustix::fs::open(&path, OFlags::PATH, Mode::empty()).unwrap().into();
+        let file_system = OsFileSystem { directory: OsFile { handle, path }, is_writable: true };
+        let names = Vec::from_iter((0..1100).map(|index| format!("file-{index}")));
+        let error = file_system.sync_files(&names).unwrap_err();
+        assert!(error.to_string().contains("sync the file system of"), "{error}");
+    }
 }
