@@ -330,3 +330,4 @@ Each entry records one design decision: the problem, the options with their numb
 - [Unused keys cost time on the replicas' threads](bug-unused-keys.md).
 - [The signer broke some valid HTTP/2](bug-valid-http2.md).
 - [`verify` accepted an unsigned file that quoted a certificate](bug-verify-accepts-quoted-certificate.md).
+- [CI ran no release build, and some tests had become weaker](bug-weak-checks.md).
