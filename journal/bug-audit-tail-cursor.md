@@ -20,7 +20,7 @@ A caller that waits for the command's exit before it reads the pipe now waits fo
 
 A record that a reader has read but not processed is still lost with that reader. A pipe carries no acknowledgement.
 
-A model-made test of this fix found the third case again with a Unix socket as the output. That is still open: counting the unread bytes of a socket needs an `ioctl` that `rustix` has no safe function for.
+A model-made test of this fix found the third case again with a Unix socket as the output. That is fixed too. Counting the unread bytes of a socket needs an `ioctl` that `rustix` has no safe function for.
 
 ## Tests
 

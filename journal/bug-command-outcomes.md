@@ -1,14 +1,12 @@
 # Six commands report a wrong outcome, or wait without need
 
-**Found by** a model-made test of the command and the Python package, on real processes of release 0.5.0. **The first one is open.** Each showed in 3 of 3 runs, and not in one run of its control.
+**Found by** a model-made test of the command and the Python package, on real processes of release 0.5.0. Each showed in 3 of 3 runs, and not in one run of its control.
 
 ## `sign --wait` ignores another approval of its files
 
 Request an approval of `a`, `b` and `c`. Start `sign --wait a b`, which requests a second one, and approve the first. The job still waits after 20 s, although a second `sign` succeeds. Control: the first approval has only `a` and `b`.
 
-`wait_for_approval` (`crates/leafsign-cli/src/sign_approvals.rs`) polls only its own ID. It should also look for approvals that cover its digests.
-
-**Test.** `known_issue_stops_waiting_once_another_approval_covers_the_files`
+`wait_for_approval` (`crates/leafsign-cli/src/sign_approvals.rs`) polls only its own ID. It [now](bug-certificate-approvals.md) also looks for approvals that cover its digests.
 
 ## `audit verify` accepts an empty export
 

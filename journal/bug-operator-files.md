@@ -1,6 +1,6 @@
 # Bugs in the operator's files
 
-Found by a model-made test of the operator's tools, on the processes of release 0.5.0. Status: the first two are fixed, and the others are open.
+Found by a model-made test of the operator's tools, on the processes of release 0.5.0. All four are fixed.
 
 ## A rerun does not announce a new certificate series
 
@@ -42,7 +42,7 @@ Run a continuous backup of 300 MB of records. Delete one `access-*` part, or mov
 
 **Proposed fix.** Report a missing part if a second read shows the same list. List the parts again in each scrub pass, and whenever the backup has no restore point.
 
-Test: `known_issue_reports_a_missing_part_of_the_index_copy`
+[Its fix](bug-missing-index-part.md) has its own entry.
 
 ## A signer that cannot save a revocation does not start
 
@@ -53,7 +53,7 @@ That happened in 2 of 2 runs, and in 0 of 2 without a revocation.
 
 **Proposed fix.** Warn and retry, as `watch_files` does. A starting signer asks the replicas for the revocations in any case.
 
-Test: `known_issue_starts_a_signer_that_cannot_save_a_revocation`
+[Its fix](bug-small-access-limits.md) has its own entry.
 
 ## Smaller observations
 

@@ -90,7 +90,7 @@ The tries of those fixes found 18 problems, of which two reused leaves. Both cam
 
 ## Tests that became weaker
 
-Independent reviews compared each changed test with its earlier form. [Eleven are as strict again](bug-weak-checks.md). These are not:
+Independent reviews compared each changed test with its earlier form. [Most are as strict again](bug-weak-checks.md). These are not:
 
 - `restore_outlasts_its_timeout_while_the_copies_advance` passes if one of five clusters unseals, since its emulated link can stall.
 - `copies_have_no_effect_across_the_upgrade_from_the_previous_release` starts no new call during the rise of the version, [which must expire it](bug-intermittent-tests.md). Two reviews accepted that.
