@@ -148,6 +148,21 @@ fn only_a_record_with_an_abandoned_generation_has_a_format_that_release_0_5_refu
     }
 }
 
+/// Release 0.5.0 reads format 3, and drops the gaps when it writes the record.
+#[test]
+#[should_panic(expected = "known issue: release 0.5.0 can erase the gaps of cluster version 6")]
+fn known_issue_keeps_release_0_5_from_erasing_the_gaps() {
+    let mut record =
+        StoreRecord { format: RecordFormat::from_cluster_version(6), ..create_record() };
+    let gap = crate::reservations::CommitGap::from_restore(Default::default(), record.owner);
+    record.gaps.confirmed.add_gaps([gap]);
+    let format_number = record.encode(&create_key())[b"leafsign".len()];
+    assert!(
+        format_number > 3,
+        "known issue: release 0.5.0 can erase the gaps of cluster version 6"
+    );
+}
+
 #[test]
 fn reads_and_rewrites_a_record_of_release_0_2_0_byte_for_byte() {
     let key = KeyEncryptionKey::new(&hex::FromHex::from_hex(RELEASED_KEY.trim()).unwrap());
