@@ -83,7 +83,7 @@ Three further model-made tests ran on bec342e2, and found 12 bugs. None reused a
 | part | found | state |
 |---|---|---|
 | The core | A restore after an unfinished `cluster apply`; [a take-over beside a busy copy](bug-take-over-starves.md) | Fixed and tried |
-| The operator's tools | The same restore; [stores in other regions](bug-restore-misplaces-heads.md) | Fixed and tried; the try found two more cases |
+| The operator's tools | The same restore; [stores in other regions](bug-restore-misplaces-heads.md) | Fixed and tried. The tries found three more cases, of which an offline copy of 0.5.0 is **open**. |
 | The clients | Four on the page, and one each in `audit export`, `audit search --file`, `sign-batch`, `sign --wait` and tokens of one hour | Fixed and tried. The search for a chain only says what to pass. |
 
 The tries of those fixes found 18 problems, of which two reused leaves. Both came from the reverted fix for a retired key.
