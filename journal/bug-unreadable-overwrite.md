@@ -42,3 +42,11 @@ So the header is rewritten only if block hashes cover the file, or an anchored r
 
 `MemoryFileSystem::set_block_unreadable` fails partial writes as a file system does, and outlasts a power loss. `tests/archive/unreadable.rs` uses it, and stops the replacement of a segment at each step.
 The simulator's `--archive-faults` makes blocks unreadable on up to all replicas, misdirects blocks, and stops a source during a copy. Every replica must have every record afterwards.
+
+## The end of a retained segment
+
+This is open. The simulator's seed 1003400340 with `--archive-faults` found it, and `known_issue_takes_the_last_records_from_a_retained_segment` shows it.
+
+`repair_from_renamed` takes a lost range from a retained file only if that file also has a later record of the archive, which proves that both are of one history. At a segment's end there is none, and the bytes of the next segment read as zeros. The file is kept, so nothing is overwritten.
+
+Reading those bytes from the archive's own next segment would make the proof compare the archive with itself. A fix needs another proof, such as the checksums of the spans. None was built.

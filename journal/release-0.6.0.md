@@ -13,7 +13,7 @@ Model-made tests of release 0.5.0 (65f8e447) found these bugs, by reading its co
 | REUSE-3, [a repeated generation](bug-generation-accepted-twice.md) | Fixed, also [on other stores](bug-receipt-lacks-evidence.md) | Yes; it found two reuses in the fix, which are fixed and tried again. | `--abandon-generation`; store records of version 4 after it |
 | REUSE-4, [imports](bug-import-checks.md) | Fixed, also for [a key that only a receipt lists](bug-receipt-lacks-evidence.md) | Yes; it found a gap after an upgrade, and one in the receipts. Both are fixed and tried again. | A decision of version 6; receipts must be saved again. |
 | REUSE-5, [a restore hides a rollback](bug-restore-hides-rollback.md), [a generation a seal](bug-generation-forgets-seal.md), and [64 restarts a gap](bug-restarts-remove-gap.md) | Fixed from cluster version 6. **Open:** a restore by release 0.5.0 erases the gaps. | Yes; it found one reuse beside an emptied store, one missed suspect key and one needless one. All are fixed and tried again. 72 restarts and 68 restores hid no rollback, and about 150 random steps gave no false seal. | Three decisions. The store record grew by 7 bytes per restart and 50 per restore. The leader polls the stores that a generation could not read. |
-| LOSS-1, [overwritten records](bug-unreadable-overwrite.md) | Fixed | Yes | A repair of a part of an unreadable block copies its segment. |
+| LOSS-1, [overwritten records](bug-unreadable-overwrite.md) | Fixed. **Open:** the last records of a retained segment are not taken back. | Yes | A repair of a part of an unreadable block copies its segment. |
 | LOSS-2, [false full copies](bug-false-full-copy.md) | Fixed | Yes | The status is `degraded` during a repair. |
 | LOSS-3, [the runbook for partial copies](bug-partial-copy-runbook.md) | Fixed, also for [unfinished segments](bug-completion-discards-records.md) and [slow repairs](bug-slow-repairs.md). **Open:** [a segment of another history](bug-repair-mixes-histories.md) is repaired only if no other record of its span is lost. | Yes; it found a regression, which is fixed. | A new command, `cluster repair-archive` |
 | LOSS-4, [the unproven tail](bug-unproven-tail.md) | Fixed from cluster version 6 | Yes; no answered binding lost in 15 rounds, against 6 in 3 rounds on 0.5.0 | See below. The log's manifest has version 2. |
@@ -47,7 +47,7 @@ Model-made tests of release 0.5.0 (65f8e447) found these bugs, by reading its co
 | OTHER-1, [outside programs](bug-outside-programs.md) | Fixed, or named in the error and the manual: over 100,000 SCRAM iterations, a JIT compiler under systemd, and Brainpool | Yes | The crate `rsa`, and the project's own TLS connector for PostgreSQL |
 | OTHER-2, [retired keys and held leaves](bug-small-access-limits.md) | Fixed | By its scripts | |
 | OTHER-3, [the manual](bug-manual-contradictions.md) and [offline checks](bug-offline-check-bounds.md) | Fixed, except for four messages of a recovery | The offline checks | |
-| OUTAGE-7, [failed seeds](bug-simulator-busy-loop.md) | Four seeds are diagnosed, two only from their logs. The failed runs of the independent check are open. | | |
+| OUTAGE-7, [failed seeds](bug-simulator-busy-loop.md) | Four seeds are diagnosed, two only from their logs. The failed runs of the independent check are open. Of 2,800 fresh seeds, [six failed](bug-simulator-busy-loop.md#fresh-seeds-on-4cf2efbb). | | |
 | CHECK-1, CHECK-2, [the checks](bug-weak-checks.md) | CI runs a mixed scenario on the release build. **Open:** one test demands 1 s of a debug build, and most of the missing tests and models. | Reviewed | |
 
 On 3cfcf70b, 33 of the 34 scripts of REUSE-1 to REUSE-4, LOSS-1, LOSS-2, LOSS-4, ACCESS-2 and OUTAGE-4 hold, and so do the three of WRONG-1. The other one lacks the options of REUSE-3's fix, and holds with them.

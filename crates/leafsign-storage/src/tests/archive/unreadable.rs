@@ -123,6 +123,26 @@ fn repair_of_a_part_of_an_unreadable_block_keeps_its_other_records() {
     }
 }
 
+/// No later record of the retained file shows that it is of the archive's history.
+#[test]
+#[should_panic(expected = "known issue: the end of a retained segment")]
+fn known_issue_takes_the_last_records_from_a_retained_segment() {
+    let (archive, disk, records) = create_long_archive();
+    let reader = archive.create_reader();
+    disk.set_block_unreadable(FIRST_SEGMENT, LONG_SEGMENT_LEN - BLOCK_LEN);
+    let (offset, copy) = find_repair(&reader, &records, 500);
+    reader.repair(offset, copy).unwrap();
+    scrub_once(&reader);
+    insert_all_placeholders(&reader);
+    disk.clear_unreadable_blocks();
+    reader.repair_from_retained().unwrap();
+    assert!(reader.has_retained_segments());
+    assert!(
+        reader.get_lost_ranges().is_empty(),
+        "known issue: the end of a retained segment repairs nothing"
+    );
+}
+
 #[test]
 fn loses_no_block_if_the_replacement_of_a_segment_stops_at_any_step() {
     for (operation_count, seed) in (0..12).flat_map(|count| (0..4).map(move |seed| (count, seed))) {
