@@ -265,7 +265,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Two imports passed a check that should have refused them](bug-import-checks.md).
 - [The rebuild of a run filled the disk, or discarded the later runs](bug-index-rebuild.md).
 - [An intact backup could not be restored, or was never finished](bug-intact-backups.md).
-- [Three tests failed now and then](bug-intermittent-tests.md).
+- [Four tests failed now and then](bug-intermittent-tests.md).
 - [An interrupted change blocked the commands that would repair it](bug-interrupted-change-blocks-repair.md).
 - [Each interrupted generation halved every key](bug-interrupted-generation.md).
 - [The leader flooded a lagging follower, which did not answer for its status](bug-lagging-follower.md).

@@ -1,6 +1,6 @@
-# Three tests failed now and then
+# Four tests failed now and then
 
-Two cluster tests failed in one run of CI on another machine, after they had passed here. Repeating all 710 cluster tests twice on a busy machine showed one of them again, and a third.
+Two cluster tests failed in one run of CI on another machine, after they had passed here. Repeating all 710 cluster tests twice on a busy machine showed one of them again, and a third. A later run showed a fourth.
 
 ## A head returned with a write that got no reply
 
@@ -27,3 +27,11 @@ Two cluster tests failed in one run of CI on another machine, after they had pas
 **Cause.** The test sets the clocks 600 s ahead and back. The rise to cluster version 5 then moves the calls' clock past those minutes, since their outcomes are gone. The last replica's restart triggers the rise, and the test sometimes read its start time just before it. Such a call looks like a copy of a removed one, and must get 503.
 
 **Fix.** The test was wrong to expect success for it. It now sends only copies during the rise, starts its next call after the signer has the moved clock, and also asserts the 503 for a call from before the rise.
+
+## A restore started before every store answered
+
+**How it showed.** In `restore_waits_for_two_stores_that_exchanged_addresses`, `recover --restored` was once refused with "not every reservation store answers".
+
+**Cause, by its logs.** It ran 0.3 s after the stores' names were corrected. Two stores suffice to show the rollback, which was all that the test waited for. The refusal was right.
+
+**Fix.** The test also waits until every replica reaches every store. Its assertions are unchanged.

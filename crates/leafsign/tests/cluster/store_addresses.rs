@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use leafsign_protocol::operator::{ReplicaStatus, StoreState};
 use leafsign_testkit::cluster::{get_previous_binary, wait_until};
 use leafsign_testkit::postgres::PostgresServer;
 
@@ -189,6 +190,15 @@ fn restore_waits_for_two_stores_that_exchanged_addresses() {
     assert_eq!([0, 1].map(|index| servers.list_rows(index)), rows);
     servers.update_names(&mut recorded);
     recorded.assert_rolled_back();
+    // Two stores show the rollback, but the restore needs all three.
+    wait_until("every replica reaches every store", || {
+        let reaches_stores = |status: ReplicaStatus| {
+            status.stores.len() == 3
+                && status.stores.iter().all(|store| store.state != StoreState::Unavailable)
+        };
+        let mut statuses = recorded.fixture.cluster.get_statuses().into_iter();
+        statuses.all(|status| status.is_some_and(reaches_stores)).then_some(())
+    });
     recorded.recover_restored();
     recorded.assert_restored(1);
 }
